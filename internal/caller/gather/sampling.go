@@ -2,7 +2,7 @@ package gather
 
 import (
 	"fmt"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"meterline/internal/base/flow"
@@ -13,22 +13,38 @@ import (
 
 // In a young cluster a large scattered write first shows its ranges a sample of its keys, and waits while they are cut and placed. See package presplit.
 
-// Whatever becomes of the plans, a client's writes wait for them only during presplitPatience, once in presplitMemory.
-const presplitPatience, presplitMemory = 15 * time.Second, time.Hour
+// Whatever becomes of the plans, a client's writes wait for them only once in presplitMemory. They then wait
+// until presplitPatience has passed with no news of more ranges, and for longestPresplit at most.
+const presplitPatience, longestPresplit, presplitMemory = 15 * time.Second, time.Minute, time.Hour
 
 // patience is a client's.
-type patience struct{ endsAt atomic.Int64 }
+type patience struct {
+	mu sync.Mutex
+	// beganAt is zero until a write has been kept waiting.
+	beganAt, endsAt time.Duration
+	// ranges is the most that a plan has had since.
+	ranges int
+	// presplit means that a plan has said that the ranges are being cut.
+	presplit bool
+}
 
-// begin notes that a write is kept waiting.
-func (p *patience) begin(now time.Duration) {
-	if endsAt := p.endsAt.Load(); endsAt == 0 || now > time.Duration(endsAt)+presplitMemory {
-		p.endsAt.CompareAndSwap(endsAt, int64(now+presplitPatience))
+// note hears of a write that is kept waiting under a plan.
+func (p *patience) note(now time.Duration, ranges int, presplitting bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.beganAt == 0 || now > p.endsAt+presplitMemory {
+		p.beganAt, p.ranges, p.presplit = max(now, 1), -1, false
+	}
+	if p.presplit = p.presplit || presplitting; ranges > p.ranges {
+		p.ranges, p.endsAt = ranges, min(now+presplitPatience, p.beganAt+longestPresplit)
 	}
 }
 
-func (p *patience) isOver(now time.Duration) bool {
-	endsAt := time.Duration(p.endsAt.Load())
-	return endsAt != 0 && now >= endsAt && now <= endsAt+presplitMemory
+// state reports whether it is over, and whether the client has been told to wait since it began.
+func (p *patience) state(now time.Duration) (over, told bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.beganAt != 0 && now >= p.endsAt && now <= p.endsAt+presplitMemory, p.presplit && now < p.endsAt
 }
 
 // sampling is a scatter's part in that.
@@ -48,12 +64,14 @@ func (s *scatter) awaitsRanges(plan *protocol.GatherPlan, maySend bool) bool {
 	if young && s.listing == nil && s.judgedAt == 0 {
 		s.judgedAt, s.scattered = max(s.Now, 1), presplit.IsScattered(s.rounds.Points)
 	}
-	waits := young && s.scattered && !s.sender.patience.isOver(s.Now)
-	if s.held = waits && youth.Presplitting; waits {
+	over, told := s.sender.patience.state(s.Now)
+	waits := young && s.scattered && !over
+	// A plan that is still young after the cutting lacks the new ranges. Writes would go straight to those, and fill their machines.
+	if s.held = waits && (youth.Presplitting || told); waits {
 		s.Due(s.Now + flow.Late)
 	}
 	if s.held || waits && s.Now >= s.judgedAt+flow.Memory { // a sample that is let by is answered sooner
-		s.sender.patience.begin(s.Now)
+		s.sender.patience.note(s.Now, plan.Ranges, youth.Presplitting)
 	}
 	if s.held || !waits {
 		s.endSampling()
