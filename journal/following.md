@@ -84,7 +84,7 @@ That was 121 to 142 before the reader told the processor to load six series ahea
 
 - **The first version was slower than none.** The decoder's limit of 1,024 items in a list also bound the bytes of a reply's points. Each busy copy failed every check, and its queries went the plain way, with right answers.
   The simulator, the fault run and the planted bugs all passed. A fallback hides its own use, so tests now count the answers that copies gave.
-- **Falling back was the collapse.** After 750 ms a query gave up on its copy, and cost ten times as much. A slow check now has two thirds of the query's patience.
+- **Falling back was the collapse.** After 750 ms a query gave up on its copy, and cost ten times as much. A slow check then had two thirds of the query's patience, and [now has all](bugs/slow-checks-keep-an-overload-going.md).
 - We expected a keeper that starts 100 rounds a second to share checks. With clients choosing keepers at random, few nodes ever saw that many calls.
 - We expected about 20 ranges under the outage. A young cluster splits at a megabyte or two, so there was at least one for each feeder.
 - A fill of 15 minutes brought whole stored hours, until it could ask for an excerpt.

@@ -29,6 +29,35 @@ The changes were not timed apart. The first row is all credit, the second the sh
 | Waves thin out while ranges are slow. | It is the only word that a gatherer has of other machines' cores. A wave with 1,024 points a range no longer waits for that, since a larger one would only be slower still. |
 | With couriers the beat is 0.4 s. | At 0.2 s, 1,000 modelled servers with 4.5 ranges each had a calm p99 of 0.9 to 1.1 s, against 1.2 to 1.6. But they did not recover from seven deaths, and with eight ranges each they collapsed before any death. **So 0.8 s is missed.** |
 
+## Credit goes from small clusters
+
+Credit allows one wave a beat, so a steady load had none. A calm write waited half a beat, however idle the cores were. Without couriers, a wave now leaves at once while half of the gatherer's cores are idle and its ranges answer within half a beat.
+If one is out, the next leaves when that is half answered. Otherwise it leaves at the beat. The idle share now counts only the cores that a node may use, since pinned nodes took the rest of the machine for their own.
+
+Each build ran three times, in turn, on a machine that ran nothing else. Batches had 1,500 known meters of 400 feeders, and each rate lasted 10 s. There were 119 to 148 ranges.
+
+| nodes; cores; batches a second | credit: p50; p99, ms | cores | now | cores |
+|---|---|---|---|---|
+| 6; 8; 10 | 12–14; 35–43 | 0.9–1.1 | 12–13; 27–40 | 1.0–1.1 |
+| 6; 8; 80 | 40–42; 68–69 | 1.9–2.0 | **14–18;** 66–72 | **3.6–3.7** |
+| 6; 8; 200 | 43; 72–73 | 2.4–2.5 | 30–32; 70–78 | 4.2–4.3 |
+| 10; 3; 40 | 131–142; 468–615 | 0.8–1.0 | 84–112; 265–323 | 1.5–1.6 |
+| 10; 3; 100 | 139–148; 240–271 | 1.0–1.1 | 107–139; **274–299** | 1.5–1.6 |
+| 10; 3; 300 | 169–182; 291–298 | 1.7–1.9 | 174–190; 287–328 | 1.8–2.1 |
+
+Waves take what they are allowed, which is now half of the cores. The target of 15 ms at 80 a second is met in one run of three.
+
+**On saturated nodes no gain shows.** An earlier trial had credit save 30% fewer batches. Here the runs of one build differ twofold, and cells are the batches saved in each.
+
+| nodes; cores; batches offered | credit | now |
+|---|---|---|
+| 10; 1; 1,500 | 461, 201, 223 | 153, 249, 414 |
+| 10; 1; 4,000 | 482, 428, 855 | 330, 418, 711 |
+| 10; 2; 4,000 | 2,936, 2,308, 3,071 | 1,865, 2,401, 3,861 |
+| 10; 2; 9,000 | 2,005, 2,426, 4,474 | 1,956, 3,506, 3,544 |
+
+The worst run of each row is the new build's. In that run the host kept the machine waiting longest.
+
 ## Slack
 
 `experiments/gathering/fleet` modelled 1,000 servers at 800 batches a second, of which a gatherer, a courier and five others die. Cells are batches a second in the next 5 s, in one run each.

@@ -145,6 +145,19 @@ Steps 1 to 3 change nothing that a user sees, and each can land alone. Steps 4 a
 6. **The simulator.** Plant each name above as a bug, with a story from its counterexample: `check-relay.sh NAME` prints that. Count adds saved, stale, sent back and in doubt, and require each in the seeds.
 7. **The old path** moves to a package of its own, which serves until `upgrade finish`.
 
+## Mends that need no relay
+
+[Writes wait for a plan that has the new ranges](bugs/writes-pass-before-the-plan-has-the-ranges.md), and [crews are full](bugs/crews-short-of-couriers.md). Three others were proposed, and are left out until the relay can show their worth.
+`experiments/gathering/mends.patch` has the first two. Cells are failed tries in three seeds of `experiments/gathering/fleet`.
+
+| | 120 servers, all meters new | 300, of which seven die |
+|---|---|---|
+| Today | 14,911; 15,819; 15,579 | 136; 0; 2,263 |
+| Late hedges, and parcels with no Hellos | 15,029; 15,676; 14,303 | 927; 0; 2,080 |
+| A span begins where the directory ends | 14,911; 15,290; 15,635 | 1,290; 0; 2,254 |
+
+The third would choose couriers by members and not by live nodes. No node has a count of members, and a trial with a lower threshold showed no gain.
+
 ## Costs
 
 - Bulk scattered corrections go directly.

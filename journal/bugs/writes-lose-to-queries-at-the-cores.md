@@ -1,0 +1,13 @@
+# Writes lost to an outage's queries at the cores
+
+**Found by** a model testing an outage's burst.
+
+**How it showed.** Batches that took 43 ms beside few queries took 14 s beside 4,000 a second. 91% failed their first try, while two thirds of the queries were served.
+
+**Cause.** Writes had 8 of the 21 shares of a node's cores, and needed more.
+
+**Fix.** They have 64 of 77. With 128, reads had too little while collectors sent their backlog: see [the checks of copies](slow-checks-keep-an-overload-going.md).
+
+**Test.** `TestWritesGoFirstAndLeaveReadsAShare`.
+
+LATER
