@@ -35,7 +35,7 @@ Bold type marks what the first wording lacked. Each name leaves that rule out of
 | rule | name | otherwise |
 |---|---|---|
 | A delete's entry **closes** its range. An add passes only an open range whose fence is no later than its era. | `NO_FENCE` | A late add brings back a deleted point. |
-| The leader raises the era after that entry, and logs it as the fence. | `RAISES_FIRST` | A write that began after the raise, and was given up before the delete's entry, passes. |
+| The leader raises the era after that entry, and logs it as the fence. | `RAISES_FIRST` | An add of the new era is saved before the delete's entry, and again after it. |
 | **That opens the range only if nothing has closed it since the raise began.** | `ANY_FENCE_OPENS` | The first delete's era lets an add past the second. |
 | Only the sender takes a newer era. | `GATHERER_RENEWS` | As with no fence. |
 | Both halves of a split keep the fences, and stay closed. | `SPLIT_OPENS` | Likewise. |
@@ -43,7 +43,7 @@ Bold type marks what the first wording lacked. Each name leaves that rule out of
 | A delete by meter raises the era, and logs it in the directory. | `NO_DIRECTORY_FENCE` | It finds no feeder, and a gatherer then lists and saves a late add. |
 | It does that before it looks there. | `LOOKS_FIRST` | The entry comes between the two. |
 | **Every** registration carries the directory's fence to the meter's range, a direct writer's and a restore's too. | `ONLY_GATHERERS_CARRY` | Another writer brings the meter, so the late add needs no registration. |
-| **Taking a turn closes the range.** Yielding need not, since adds are then out of turn. | `TURN_LEAVES_OPEN` | The reading is corrected on another feeder and deleted there, the turn comes back, and a late add brings the old value. |
+| **Taking a turn closes the range.** Yielding need not, since adds are then out of turn. | `TURN_LEAVES_OPEN` | The reading is corrected or restored on another feeder and deleted there, the turn comes back, and a late add brings the old value. |
 | **A shut-out closes the range.** | `SHUT_OUT_LEAVES_OPEN` | A late add stands beside a correction that had no feeder. |
 | **So does a write that brings a meter which has another entry.** | `NEWCOMER_LEAVES_OPEN` | The same, on a feeder that the correction did not find listed. |
 
@@ -52,7 +52,7 @@ Bold type marks what the first wording lacked. Each name leaves that rule out of
 | rule | name | otherwise |
 |---|---|---|
 | It is out of turn. | `ADDS_OUT_OF_TURN` | A late add stands beside a correction on another feeder. |
-| It would leave a debt. | `ADDS_WITH_DEBT` | Its payment undoes a restore that passed over the reading on another feeder. |
+| It would leave a debt. | `ADDS_WITH_DEBT` | Its payment undoes a restore that passed over the reading on another feeder. It would also hold up its whole piece. |
 | A restore holds its key. | `ADDS_IN_RESTORE` | The restore overwrites what it found absent. |
 
 **6. A point that has been in doubt is only ever added.** It keeps its era, and may be offered again. If it comes back, **for whatever reason,** its sender writes it directly, and still as an add.
@@ -60,17 +60,17 @@ That may register, take the turn and leave a debt. The write ends as unknown if 
 
 | rule | name | otherwise |
 |---|---|---|
-| A different value is left. | `CORRECTS_IN_DOUBT` | Queries see its value, a correction, and its value again. |
+| A different value is left. | `CORRECTS_IN_DOUBT` | Queries see its value, a later one, and its value again. |
 | It takes no newer era. | `RENEWS_IN_DOUBT` | It is saved, deleted and saved again. |
-| **This holds for every refusal,** not only for a different value or an old era. | `PLAIN_WHEN_SENT_BACK` | The first, by way of a refusal that says nothing of the value. |
-| **The direct add is held to a second fence, for removals alone.** | `OVERLOOKS_REMOVAL` | The second. |
+| **This holds for every refusal,** not only for a different value or an old era. | `PLAIN_WHEN_SENT_BACK` | Either of those, after a refusal that says nothing of the value or the era. |
+| **The direct add is held to a second fence, for removals alone.** | `OVERLOOKS_REMOVAL` | It is saved, deleted, found absent and saved again. |
 | **An offer that a gatherer still works on is in doubt,** though it has been answered. | `AGAIN_IS_UNSAVED` | A write is refused with "nothing was saved", and is then saved. |
 
 The first wording ended a write as unknown whenever a point in doubt was stale. With rule 4 as it now is, any moved meter in its range could then have caused that. The direct add and the second fence keep it to corrections and removals.
 
 ## The model
 
-`experiments/gathering/check-relay.sh` runs it whole under each rule of ids, and then with each rule left out. RESULTS
+`experiments/gathering/check-relay.sh` runs it whole under each rule of ids, and then with each rule left out. The four whole runs are exhaustive, with 30 to 89 million states, and find no error. Each of the 26 others breaks an assertion.
 
 It has one reading under two feeders, one sender, and any number of corrections, deletes by feeder and by meter, restores, registrations, changes of leader and splits. It asserts that:
 
@@ -102,7 +102,7 @@ All new fields are of version 7. An era is a `whereabouts.Stamp` of the first ra
 | entry | effect |
 |---|---|
 | Whatever raises `Erased.Deleted`: a delete, a drop, a longer retention. An accepted loss, and the step to version 7. | Closes both. |
-| A restore's step, and a change of ids. The model does not need the first, but today's writes are shut out by it. | Closes `Any`. |
+| A restore's step, and a change of ids. The model needs no such closing beside rule 5, but a restore's step shuts out today's writes too. | Closes `Any`. |
 | A command with `ShutsOut`, which the leader sets in place of the keys that it does not log | Closes `Any`. |
 | A saved write with `Familiar` or `Joined`, one that takes a turn, and one that is registered or vouched for with no `Listed` | Closes `Any`. |
 | A saved write with `Listed` | `Any = max(Any, Listed)` |

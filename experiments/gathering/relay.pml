@@ -2,8 +2,8 @@
 
    One reading, of one meter at one time, may lie under feeders A and B. A sender offers the value OWN for it under A.
    Its adds may be lost, late or repeated, and it may give up at any step. Meanwhile others correct the reading, delete it,
-   restore it and bring the meter to a feeder, any number of times, one act after another. A's range splits, changes its leader, and has
-   deletes of other meters. Direct writes, payments and deletes have models of their own, and are single steps here. */
+   restore it and bring the meter to a feeder, any number of times, one act after another. A's range splits, changes its
+   leader, and has deletes of other meters. Direct writes, payments and deletes are checked elsewhere, and are single steps here. */
 
 #define A 0
 #define B 1
@@ -47,7 +47,7 @@ inline takeNewestEra() {
 	fence[REMOVAL] = 0; spared[REMOVAL] = (spared[REMOVAL] == CLOSED -> CLOSED : 0)
 }
 
-/* The offer. It is loose once its sender cannot tell how often it will yet be tried. */
+/* The offer. busy: its one attempt is under way. It is loose once its sender cannot tell how often it will yet be tried. */
 bool begun, offered, loose, busy;
 mtype = { saved, back, differs, stale };
 mtype answer;
@@ -80,7 +80,7 @@ inline remove(from) {
 	:: from == A -> stores = false
 	:: skip /* the meter has other readings */
 	fi;
-#if !defined(NO_FENCE) && !defined(RAISES_FIRST)
+#ifndef NO_FENCE
 	if
 	:: from == A -> close(true)
 	:: else
@@ -305,6 +305,7 @@ end:
 	od
 }
 
+/* Once the write has ended with no offer out, it can break nothing. */
 #define matters (!ended || offered)
 inline begin() { matters; follows = ended }
 
@@ -362,7 +363,7 @@ end:
 		if
 		:: remove(A); supersede();
 #ifdef RAISES_FIRST
-			fence[ANY] = raised[DELETER]; spared[ANY] = raised[DELETER]; fence[REMOVAL] = raised[DELETER]; spared[REMOVAL] = raised[DELETER];
+			fence[ANY] = max(fence[ANY], raised[DELETER]); spared[ANY] = fence[ANY]; closed[ANY] = false;
 #endif
 		:: remove(B); follows = false
 		fi;

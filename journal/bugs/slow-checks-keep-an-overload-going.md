@@ -21,7 +21,7 @@ Fills are neither multiplied nor refused, and are raced only when their keeper i
 | Hedges go by the usual wait. No more fills for slow keepers. | 35% | | | As before the overload within 6 s. But fills were still raced and refused, and never caught up. |
 | Fills are not raced or refused. Writes have 128 shares. | 81% | 0%; 8% | 45% | No fill failed, and under 5 queries a second went the plain way. The collectors' backlog had the cores. |
 | The same with 64 shares | 97% | 38%; under 0.5% | 100% | |
-LATER
+
 **What is left.** Service is normal after about 10 s, not 2. Collectors send their backlog first, and the clients then have seconds of queries to decode. Fills are still dear, so a sudden outage on nodes that writes nearly fill stays late.
 
 **Cost.** Under load a query waits where it used to go the plain way. A keeper that is alive and stuck is waited for longer while answers are generally slow. Fills for one busy keeper can hold up those for others.

@@ -10,4 +10,5 @@
 
 **Test.** `TestWritesGoFirstAndLeaveReadsAShare`.
 
-LATER
+**Runs.** With 64 shares and the other fixes no batch was sent again, at a median of 0.2 to 0.6 s. Writes alone took 92% of the nodes' two cores there, so 23 to 51% of the queries failed.
+With the same shares, while fills were still raced, 13% were sent again.
