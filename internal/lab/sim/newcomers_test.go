@@ -101,28 +101,42 @@ func TestOnlyTheSenderOfANewMeterComesAgain(t *testing.T) {
 // Two give one key two values, and a third's key is written while it waits.
 func TestOnlyTheSendersOfContendedKeysComeAgain(t *testing.T) {
 	tellShaped(t, rememberAll, func(w *world) {
-		w.beginCarrying(1)
-		others := func() (all [][]point) {
-			for range 8 {
-				all = append(all, w.spread()[2:])
+		// Now and then the courier has credit left, and one offer goes ahead of the wave.
+		for range 10 {
+			if again, oneWave := w.contendInAWave(); oneWave && again != 3 {
+				w.failf("%d offers came again", again)
+			} else if oneWave {
+				w.readOften()
+				return
 			}
-			return all
 		}
-		w.writeTogether(nil, others()...) // so that the courier has spare tickets for all
-		points, before := w.spread(), w.counts["offers to come again"]
-		w.scattered = 0
-		direct := w.newClient()
-		w.scattered = 1
-		w.after(protocol.MaxWavePace*3/2-w.now%protocol.MaxWavePace, func() { direct.write(points[1:2], w.complain) })
-		for _, err := range w.writeTogether(nil, append(others(), points[:1], points[:1], points[1:2])...) {
-			w.complain(err)
-		}
-		if again := w.counts["offers to come again"] - before; again != 3 {
-			w.failf("%d offers came again", again)
-		}
-		w.complain(w.write(direct, points[:2])) // reads are judged as if a key had one writer at a time
-		w.readOften()
+		w.failf("the story is stuck before all offers share a wave")
 	})
+}
+
+func (w *world) contendInAWave() (cameAgain int, oneWave bool) {
+	w.beginCarrying(1)
+	others := func() (all [][]point) {
+		for range 8 {
+			all = append(all, w.spread()[2:])
+		}
+		return all
+	}
+	w.writeTogether(nil, others()...) // so that the courier has spare tickets for all
+	points, before, saved := w.spread(), w.counts["offers to come again"], w.counts["writes saved"]
+	w.scattered = 0
+	direct := w.newClient()
+	w.scattered = 1
+	w.after(protocol.MaxWavePace*3/2-w.now%protocol.MaxWavePace, func() {
+		oneWave = w.counts["writes saved"] == saved
+		direct.write(points[1:2], w.complain)
+	})
+	for _, err := range w.writeTogether(nil, append(others(), points[:1], points[:1], points[1:2])...) {
+		w.complain(err)
+	}
+	cameAgain = w.counts["offers to come again"] - before
+	w.complain(w.write(direct, points[:2])) // reads are judged as if a key had one writer at a time
+	return cameAgain, oneWave
 }
 
 // Their sender hears nothing, and asks the range.
