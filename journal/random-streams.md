@@ -58,6 +58,19 @@ My first guess for the keepers that lag was too short a backlog. A longer one ch
 
 At these rates, a change that moves all times has about one chance in a hundred of losing some bug. The blurred deletes are the likeliest, and then two that 5 of 47 erasing seeds catch.
 
+## Stories on other seeds
+
+The stories were then run on seeds 9 to 16, and later 17 to 24, to find those that pass only on their own. Five of about 650 failed.
+
+| story | seeds that failed | cause | what was done | then |
+|---|---|---|---|---|
+| Only the senders of contended keys come again | 12 of 200 | The courier had credit left, and sent one offer ahead of the wave. | It tries again until all share a wave. More rounds of warming up, my first guess, made most seeds fail. | 0 of 220 |
+| Two stories of a delete's consent | 4 and 2 of 60 | They allow a quarter and a fifth of a second, and the leader's clock was 30% fast. In 1 of 160 with true clocks, the lead was changing. | True clocks, and a settled range | 0 of 160 |
+| No more nodes leave than can finish | 1 of 60 | It seems that one waited out its 20 s on a slow clock. | It looks after 45 s, not 30. | 0 of 100 |
+| A zone that was given up is soon used again | 1 of 40 | The leader looks for a better zone by chance, about once a second, and missed 22 throws in a row. | Nothing. The wait has no bound. | |
+
+When one offer went ahead, the wave that followed was sometimes turned back whole for one contended key. That costs a beat, and was not traced.
+
 ## Known bugs that rested on luck
 
 | test | before | now |

@@ -183,7 +183,7 @@ func TestASteadyDelayCostsOnlyTime(t *testing.T) {
 }
 
 func TestTheLeadIsHandedOverThroughASteadyDelay(t *testing.T) {
-	tellShaped(t, func(w *world) { calm(w); w.shape.clockRates = []float64{1} }, func(w *world) {
+	tellShaped(t, calmWithTrueClocks, func(w *world) {
 		w.holdDice(true)
 		w.complain(w.write(w.clients[0], w.spread()))
 		r := w.settled(pointsRange)

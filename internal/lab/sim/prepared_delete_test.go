@@ -209,10 +209,17 @@ func TestWritesThatWaitedForADeleteGoAheadOfTheNext(t *testing.T) {
 	})
 }
 
+// calmWithTrueClocks is for stories that time a leader's own timers.
+func calmWithTrueClocks(w *world) {
+	calm(w)
+	w.shape.clockRates = []float64{1}
+}
+
 // Another delete's questions keep writes waiting, so that one's second often ends just after a new question.
 func TestANewQuestionComesAfterAWriteThatHasNearlyHadItsWait(t *testing.T) {
-	script(t, func(w *world) {
+	tellShaped(t, calmWithTrueClocks, func(w *world) {
 		w.holdDice(true)
+		w.settled(pointsRange)
 		defer w.writeWithoutRest()()
 		other, asking := w.newClient(), true
 		defer func() { asking = false }()
@@ -275,7 +282,7 @@ func TestKnownBugAFailedLeaderEndsAConsent(t *testing.T) {
 
 // The answer comes as late as the manual allows, while others ask the same question.
 func TestAFreshConsentWaitsForItsAnswerAmongManyDeletesOfBusyKeys(t *testing.T) {
-	script(t, func(w *world) { w.complain(w.answerBusyQuestionsAfter(protocol.MaxHold / 4)) })
+	tellShaped(t, calmWithTrueClocks, func(w *world) { w.complain(w.answerBusyQuestionsAfter(protocol.MaxHold / 4)) })
 }
 
 func TestKnownBugASlowConsentLapsesOnBusyKeys(t *testing.T) {
@@ -284,6 +291,7 @@ func TestKnownBugASlowConsentLapsesOnBusyKeys(t *testing.T) {
 
 func (w *world) answerBusyQuestionsAfter(delay time.Duration) error {
 	w.holdDice(true)
+	w.settled(pointsRange) // a change of leader ends a consent
 	defer w.writeWithoutRest()()
 	c, other, question, asking := w.newClient(), w.newClient(), deleteOfAll, true
 	defer func() { asking = false }()

@@ -31,8 +31,7 @@ func (w *world) count(period time.Duration, match func(*node.Envelope) bool) (co
 
 func TestAnIdleClusterSendsLittle(t *testing.T) {
 	// To a clock that is half as fast again as another, every heartbeat is overdue.
-	trueClocks := func(w *world) { calm(w); w.shape.clockRates = []float64{1} }
-	tellShaped(t, trueClocks, func(w *world) {
+	tellShaped(t, calmWithTrueClocks, func(w *world) {
 		w.rest()
 		links := len(w.machines) * (len(w.machines) - 1)
 		if sent := w.count(10*time.Second, func(e *node.Envelope) bool { return len(e.Tree) == 0 }); sent > 10*links {
