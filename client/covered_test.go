@@ -9,12 +9,8 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/base/format"
-	"meterline/internal/caller/route/routetest"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
-	"meterline/internal/wire/protocol"
-	"meterline/internal/wire/transport"
 )
 
 // loadLives stores hourly registers that each begin and end within five days. It returns the hours of their first and last readings.
@@ -68,33 +64,24 @@ func TestCoveredIsTheMeanShareOfABucketThatReadingsSpan(t *testing.T) {
 	}
 }
 
-// At version 5 a scan may go to the earlier program, whose rows have one figure fewer.
-func TestCoveredIsNullUntilVersion6(t *testing.T) {
-	for _, version := range []format.Version{format.Earliest} {
-		f := newFake(t, 5, transport.Security{Member: memberAt(version)})
-		f.on(protocol.MethodScan, func(c call) ([][]byte, error) {
-			if spec := routetest.Decode[protocol.ScanRequest](c.request).Digest; version < 6 && spec != nil && !spec.Coverage.IsZero() {
-				t.Error("a scan asks for it")
+func TestStepsOfAnIncreaseHaveItsCovered(t *testing.T) {
+	f, c := start(t, 5)
+	f.Shape(40, 1500)
+	f.loadLives(rand.New(rand.NewPCG(1, 0)))
+	sum, covered := plan.Figure(plan.FigureSum), plan.Figure(plan.FigureCovered)
+	for _, p := range []plan.Plan{
+		{Top: plan.Top{K: 1000, By: sum}}, {Top: plan.Top{K: 1000, By: covered}},
+		{Groups: []plan.Group{{By: plan.Feeder, Measures: []plan.Measure{{Op: plan.Sum, Of: sum}, {Op: plan.Min, Of: covered}}}}},
+	} {
+		p.Select, p.Source, p.Per, p.Bucket = plan.Select{All: true, From: planDay, To: planDay + int64(5*oneDay)}, plan.Increases, plan.PerMeter, plan.Bucket{Every: oneDay}
+		rows, _ := wantTwin(t, c, &p)
+		for _, row := range rows {
+			if slices.ContainsFunc(row.Figures, plan.IsNull) {
+				t.Fatalf("%+v gives %+v", p, row)
 			}
-			return f.honest(c)
-		})
-		f.Shape(40, 1500)
-		f.loadLives(rand.New(rand.NewPCG(1, 0)))
-		c, sum, covered := f.client(t, client.Config{}), plan.Figure(plan.FigureSum), plan.Figure(plan.FigureCovered)
-		for _, p := range []plan.Plan{
-			{Top: plan.Top{K: 1000, By: sum}}, {Top: plan.Top{K: 1000, By: covered}},
-			{Groups: []plan.Group{{By: plan.Feeder, Measures: []plan.Measure{{Op: plan.Sum, Of: sum}, {Op: plan.Min, Of: covered}}}}},
-		} {
-			p.Select, p.Source, p.Per, p.Bucket = plan.Select{All: true, From: planDay, To: planDay + int64(5*oneDay)}, plan.Increases, plan.PerMeter, plan.Bucket{Every: oneDay}
-			rows, _ := wantTwin(t, c, &p)
-			for _, row := range rows {
-				if last := row.Figures[len(row.Figures)-1]; plan.IsNull(last) != (version < 6) || slices.ContainsFunc(row.Figures[:len(row.Figures)-1], plan.IsNull) {
-					t.Fatalf("at version %d, %+v gives %+v", version, p, row)
-				}
-			}
-			if len(rows) < 3 {
-				t.Fatalf("at version %d, %+v gives %d rows", version, p, len(rows))
-			}
+		}
+		if len(rows) < 3 {
+			t.Fatalf("%+v gives %d rows", p, len(rows))
 		}
 	}
 }

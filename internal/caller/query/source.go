@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"meterline/internal/base/format"
 	"meterline/internal/caller/pin"
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
@@ -99,9 +100,8 @@ func (s *source) prepare(p *plan.Plan, facts *declared.Facts) (err error) {
 			s.search = r.findFar
 			err = r.setPresent(request)
 		}
-		// The calls above have told the client the cluster's version. Before 6, coverage stays unknown.
-		_ = request.Digest.Coverage.Set(r.host.Router(), true)
-		// Before 7, figures go by the earlier program's rules, whichever keeper makes them.
+		format.Put(&request.Digest.Coverage, true)
+		// The calls above have told the client the cluster's version. Before 7, figures go by the earlier program's rules, whichever keeper makes them.
 		if p.Source == plan.Loads {
 			_ = request.Digest.Lapses.Set(r.host.Router(), true)
 		} else {

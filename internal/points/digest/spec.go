@@ -111,7 +111,7 @@ type Spec struct {
 	Exchanges Exchanges
 	// Probes ascend, and each lies within one series.
 	Probes []keys.Span
-	// Extras has a keeper of release 0.5.0 send what later ones always do: silences, vast areas, and word of an overflow in Steps.
+	// Extras is ignored. It keeps the positions of the later fields.
 	Extras format.Field[format.V5, Understood]
 	// Coverage asks for Load.Covered. It is set once for a whole query, or some loads would have it and others not.
 	Coverage format.Field[format.V6, Understood]
@@ -143,16 +143,6 @@ type Time int64
 
 // Understood is the value of a format.Field that need only be set.
 type Understood bool
-
-// WithExtras returns the spec with its Extras set, if its frames can have any.
-func (s *Spec) WithExtras() *Spec {
-	if s == nil || s.Steps == nil && (s.Kind != Totals || s.Increase) {
-		return s
-	}
-	with := *s
-	format.Put(&with.Extras, true)
-	return &with
-}
 
 // Steps is the rest of a plan, which keepers take as far as one frame allows. Package plan makes and reads it.
 type Steps struct {

@@ -15,7 +15,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/points/keys"
 	"meterline/internal/storage/store/head"
@@ -192,8 +191,6 @@ func (e *Engine) Files() int {
 // Damaged reports whether Read found the manifest corrupt, so that
 // stores may be absent or older than they were.
 func (e *Engine) Damaged() bool { return e.damaged }
-
-func (e *Engine) hasVersion6() bool { return e.options.Cluster.Version() >= format.V6{}.Version() }
 
 func (e *Engine) failed() error {
 	if err := e.failure.Load(); err != nil {

@@ -190,7 +190,7 @@ func TestStoredFiguresChangeNoTotalOrIncrease(t *testing.T) {
 			t.Parallel()
 			rng, increase, start := rand.New(rand.NewPCG(seed, 58)), seed%2 == 1, epoch-100*24*hour
 			options := Options{PieceBytes: []int{0, 0, 3000}[seed%3], BlockPoints: []int{0, 1500}[seed/2%2], PageBytes: 1 << 9, Tiers: []Tier{{Width: 16 * day}}}
-			r, twin := newRig(t, options), newRig(t, Options{Cluster: format.V5{}, Tiers: options.Tiers})
+			r, twin := newRig(t, options), newRig(t, Options{withoutFigures: true, Tiers: options.Tiers})
 			write := func(points []point) {
 				b := encode(points)
 				for _, k := range []*rig{r, twin} {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"meterline/internal/base/format"
 	"meterline/internal/points/block"
 )
 
@@ -49,8 +48,8 @@ type Options struct {
 	SlicePoints, TilePoints int
 	// TiledSeries is the least number of series for which a file is tiled.
 	TiledSeries int
-	// Cluster says which formats may be written. Any goroutine asks it.
-	Cluster format.Speaker
+	// withoutFigures has a test write files as releases before 0.6.0 did.
+	withoutFigures bool
 	// GiveWay, if set, is called often during flushes and compaction, and may let more urgent work run.
 	GiveWay func()
 	// Go, if set, starts work beside the caller, so that a write can leave a read that hangs behind.
@@ -96,9 +95,6 @@ func (o Options) withDefaults() (Options, error) {
 	o.SlicePoints = cmp.Or(o.SlicePoints, 256)
 	o.TilePoints = cmp.Or(o.TilePoints, 1800)
 	o.TiledSeries = cmp.Or(o.TiledSeries, 8)
-	if o.Cluster == nil {
-		o.Cluster = format.V6{}
-	}
 	if len(o.Tiers) == 0 {
 		o.Tiers = defaultTiers
 	}

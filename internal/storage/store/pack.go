@@ -214,7 +214,7 @@ func (p *packer) create(w window) (_ *output, err error) {
 		return o, nil
 	}
 	plain := segment.NewWriter(o.handle, options.PageBytes)
-	if p.engine.hasVersion6() {
+	if !p.engine.options.withoutFigures {
 		plain.StoreFigures()
 	}
 	if o.writer = plain; !apart(w.first, w.last, longBlockWindow) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/storage/store/manifest"
 	"meterline/internal/storage/vfs"
@@ -51,7 +52,7 @@ func (e *Engine) saveOrLeaveToFlush() error {
 func (e *Engine) takeSavable() (saves []pendingSave, ties [][2]cluster.RangeID) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if e.outlinesDue && e.hasVersion6() {
+	if e.outlinesDue {
 		e.outlinesDue = false
 		for _, s := range e.All() {
 			e.markDirty(s)
@@ -115,8 +116,8 @@ func (e *Engine) editOf(saves []pendingSave) *manifest.Edit {
 				outlines = append(outlines, l.outlineRecord())
 			}
 		}
-		if len(outlines) > 0 && record.Outlines.Set(e.options.Cluster, outlines) != nil {
-			e.outlinesDue = true
+		if len(outlines) > 0 {
+			format.Put(&record.Outlines, outlines)
 		}
 		for _, d := range v.doubted {
 			record.Doubted = append(record.Doubted, d.file.record(d.Hole, d.asOf))

@@ -31,8 +31,7 @@ type stopNote struct {
 func (e *Engine) NoteStop() error {
 	e.scrubMu.Lock()
 	defer e.scrubMu.Unlock()
-	// An earlier program would leave the note in place.
-	if err := e.failed(); err != nil || !e.hasVersion6() {
+	if err := e.failed(); err != nil {
 		return err
 	}
 	note := stopNote{FirstUnverified: math.MaxUint64, ScrubStore: e.scrubbed.store, ScrubFile: e.scrubbed.file}
