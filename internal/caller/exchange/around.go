@@ -218,36 +218,3 @@ func (s *Store) requireReached() error {
 	}
 	return nil
 }
-
-// Beside returns the readings next to some records, on those of their meters' feeders that are wanted and where they may count.
-// Each selection is one meter on one feeder, at one time.
-func (s *Store) Beside(records []Record, wanted func(feeder string) bool, perFeeder bool) (beside []keys.Selection, err error) {
-	meters, listed, err := s.meters(records)
-	var places []Place
-	for _, m := range meters {
-		for _, r := range m.Records {
-			for _, feeder := range listed[m.ID] {
-				if wanted(feeder) && (feeder == r.Feeder || r.Scope != Confined || !perFeeder) {
-					places = append(places, Place{r.Event, feeder})
-				}
-			}
-		}
-	}
-	for some := range slices.Chunk(places, recordsAtOnce) {
-		var found map[Place]Sides
-		if err == nil {
-			found, err = s.Around(some)
-		}
-		for _, p := range some {
-			for _, side := range [][]run.Reading{found[p].Before, found[p].After} {
-				if len(side) > 0 {
-					beside = append(beside, keys.Selection{Span: keys.Meter(p.Feeder, p.Meter), From: side[0].Time, To: side[0].Time + 1})
-				}
-			}
-		}
-	}
-	if err == nil {
-		err = s.requireReached()
-	}
-	return beside, err
-}

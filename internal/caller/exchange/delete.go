@@ -40,6 +40,9 @@ func (d Delete) Reach(take func([]Record)) error {
 
 // Run removes the records that no feeder which it leaves still needs. It is safe to repeat.
 func (d Delete) Run() error {
+	if err := settle.Fence(d.Cluster, "late declarations of exchanges", keys.Spans(d.request().Spans).Hull()); err != nil {
+		return err
+	}
 	return d.Each(d.Selection, func(some []Record) (err error) {
 		d := d
 		for range mostTries {
@@ -56,7 +59,9 @@ func (d Delete) Run() error {
 }
 
 // spansOf covers the doomed among some records, and takes neighbours together. It names no more of a key than it must, since a range remembers its deletes.
+// But a delete with two ends can leave a step without its exchange. It names each, so that pulls can give that step's readings.
 func (d Delete) spansOf(records []Record, doomed map[Place]bool) (spans keys.Spans) {
+	exact := HasTwoEnds(keys.Selection{From: d.From, To: d.To})
 	for i, r := range records {
 		span, meter := r.span(), keys.Exchanges(r.Meter)
 		first := i == 0 || records[i-1].Meter != r.Meter
@@ -68,6 +73,8 @@ func (d Delete) spansOf(records []Record, doomed map[Place]bool) (spans keys.Spa
 		}
 		switch {
 		case !doomed[r.place()]:
+		case exact:
+			spans = append(spans, r.span())
 		case i > 0 && doomed[records[i-1].place()] && (!first || len(d.Meters) == 0):
 			spans[len(spans)-1].End = span.End
 		default:
@@ -75,6 +82,18 @@ func (d Delete) spansOf(records []Record, doomed map[Place]bool) (spans keys.Spa
 		}
 	}
 	return spans
+}
+
+// HasTwoEnds reports whether a delete can leave readings both before and after it.
+func HasTwoEnds(deleted keys.Selection) bool {
+	return deleted.From != keys.MinTime && deleted.To != keys.MaxTime
+}
+
+// RemovedBy returns the record, without its readings, that a deletion of these keys has taken. It reports false unless that names just one.
+func RemovedBy(deletion keys.Selection) (_ Record, named bool) {
+	name, err := keys.ParseSeries(deletion.Span.Start.Series)
+	r := Record{Event: Event{name.Meter, keys.Exchanged(name.Channel), deletion.From}, Feeder: name.Feeder}.Withdrawn()
+	return r, err == nil && deletion.To-deletion.From == pointsPerRecord && deletion.Span.End.Series == r.key().Series+"\x00"
 }
 
 // remove fails with ErrOvertaken if its spans hold any other records than it meant.
@@ -98,13 +117,11 @@ func (d Delete) remove(records []Record) error {
 			return err
 		}
 	}
-	return d.announce(slices.DeleteFunc(slices.Clone(records), func(r Record) bool { return doomed[r.place()] || !d.takes(r.Feeder) || !d.selects(r) }))
+	return d.noteSpared(slices.DeleteFunc(slices.Clone(records), func(r Record) bool { return doomed[r.place()] || r.Prints != 0 || !d.selects(r) }))
 }
 
-// announce writes again the records that outlast their own feeder's readings. That can end the mark of another feeder's step, which its pulls must tell.
-// Those with no prints get unknownPrints, so that they go with the last of their meter's readings.
-func (d Delete) announce(kept []Record) error {
-	kept = slices.DeleteFunc(kept, func(r Record) bool { return r.Prints != 0 && (d.IDs == declared.IDsUnique || !r.Live()) })
+// noteSpared gives unknownPrints to the records with none that outlast their own feeder's readings, so that they go with the last of their meter's.
+func (d Delete) noteSpared(kept []Record) error {
 	for _, some := range Chunks(kept, recordsPerWrite) {
 		if err := d.amend(selectionOf(some), func() error { return nil }, func(stored []Record) (again []Record, _ error) {
 			for _, r := range stored {

@@ -92,9 +92,11 @@ func (s *Store) Each(of Selection, take func([]Record) error) error {
 // mendTorn reads again, until they stay the same, the meters with a record that was cut, or an exchange that seems to be replaced by none.
 // A meter's records change at once, but a frame may end among them.
 func (s *Store) mendTorn(of Selection, records []Record) ([]Record, error) {
-	if of.within != nil || !slices.ContainsFunc(records, func(r Record) bool { return r.Scope == Replaced || s.cut[r.Meter] }) {
+	if !slices.ContainsFunc(records, func(r Record) bool { return r.Scope == Replaced || s.cut[r.Meter] }) {
 		return records, nil
 	}
+	within := of.within
+	of.within = nil
 	for range mostTries {
 		var torn, sound, again []Record
 		for _, m := range ByMeter(records) {
@@ -110,7 +112,7 @@ func (s *Store) mendTorn(of Selection, records []Record) ([]Record, error) {
 			return records, nil
 		}
 		if err := s.eachOnce(of, func(some []Record) error {
-			again = append(again, some...)
+			again = append(again, slices.DeleteFunc(some, func(r Record) bool { return within != nil && len(within.Near(r.span())) == 0 })...)
 			return nil
 		}); err != nil || slices.EqualFunc(again, torn, Record.Equal) {
 			return records, err

@@ -22,6 +22,8 @@ import (
 	"meterline/internal/wire/protocol"
 )
 
+var exchanges = keys.Space(keys.SpaceExchanges)
+
 // Set is views of some keys that agree on where each reading is filed. A read that has them goes by their own routes,
 // so splits and moves of seats do not concern it. It reads the directory as it is, and fails for other points than theirs.
 type Set struct {
@@ -59,8 +61,10 @@ func (p *Set) from(key keys.Key) []stretch {
 	return p.stretches[sort.Search(len(p.stretches), func(i int) bool { return key.Less(p.stretches[i].route.Span.End) }):]
 }
 
-// Governs reports whether a key is read from the set, which may be nil.
-func (p *Set) Governs(key keys.Key) bool { return p != nil && keys.PointSpace.Contains(key) }
+// Governs reports whether a key is read from the set, which may be nil. Exchanges are if they were ordered.
+func (p *Set) Governs(key keys.Key) bool {
+	return p != nil && (keys.PointSpace.Contains(key) || exchanges.Contains(key) && p.next(exchanges) != nil)
+}
 
 // Next returns the route of the first pinned range that has any of a span, or nil. If it has no seats, unpinned says why.
 func (p *Set) Next(span keys.Span) (_ *cluster.Route, unpinned string) {
@@ -108,10 +112,10 @@ func (p *Set) Forgone() string {
 	return p.forgone
 }
 
-// Marks returns how far the ranges had come.
+// Marks returns how far the ranges of points had come.
 func (p *Set) Marks() (marks []changes.Mark) {
 	for _, s := range p.stretches {
-		if len(s.route.Seats) > 0 {
+		if len(s.route.Seats) > 0 && keys.PointSpace.Overlaps(s.route.Span) {
 			marks = append(marks, changes.Mark{Span: s.route.Span, Index: s.earliest.Index()})
 		}
 	}

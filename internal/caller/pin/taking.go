@@ -23,7 +23,7 @@ const (
 
 // Order says what to pin.
 type Order struct {
-	// Spans are of points, and need not be in order. From and To bound the times that will be read.
+	// Spans are of points, or all the keys of exchanges, and need not be in order. From and To bound the times that will be read.
 	Spans    keys.Spans
 	From, To int64
 	// IsDown, if set, names keys that have been waited for in vain, and are not to be again.

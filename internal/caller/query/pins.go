@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"meterline/internal/caller/exchange"
 	"meterline/internal/caller/pin"
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
@@ -62,6 +63,10 @@ func (r *run) pin(within keys.Selection, partial bool, find func() footprint) (f
 }
 
 func (r *run) takePins(order pin.Order) error {
+	// A delete takes exchanges after their readings, so pinned readings could otherwise outlast theirs.
+	if r.total != nil && r.total.Increase && !r.facts.Unread {
+		order.Spans = slices.Concat(keys.Spans{exchange.Space}, order.Spans)
+	}
 	router, d := r.host.Router().Router, r.host.Drive(r.ctx)
 	defer d.End()
 	pinning := pin.Take(router, d, order)

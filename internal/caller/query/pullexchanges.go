@@ -23,6 +23,8 @@ type pulledExchanges struct {
 	asked        bool
 	// beside ascend by span.
 	beside []keys.Selection
+	// unnamed says that some may have been taken from among readings, and that the range cannot tell which.
+	unnamed bool
 }
 
 // takeMarks removes its own from the front of a cursor's, and reports whether they are sound.
@@ -35,16 +37,18 @@ func (x *pulledExchanges) takeMarks(old *changes.Cursor) bool {
 	return n == 0 || (&changes.Cursor{Marks: x.marks}).Tiles([]keys.Span{exchange.Space})
 }
 
-// askForExchanges returns selections that cover the exchanges which have been declared or withdrawn since the marks, and whether any may have been removed.
-func (p *Pull) askForExchanges() (written []keys.Selection, removed bool, err error) {
+// askForExchanges returns selections that cover the exchanges which have been declared or withdrawn since the marks, and those which have been removed.
+func (p *Pull) askForExchanges() (written, removed []keys.Selection, err error) {
 	x := p.exchanges
 	marks := x.marks
 	if len(marks) == 0 {
 		marks = []changes.Mark{{Span: exchange.Space}}
 	}
-	after, written, gone, err := p.askForRecords(marks)
-	x.after = append(x.after, after...)
-	return written, len(gone) > 0, err
+	after, written, removed, err := p.askForRecords(marks)
+	if err == nil {
+		x.after = after
+	}
+	return written, removed, err
 }
 
 // askForRecords is for the marks of some of keys.MeterRecords. It returns what they become, and selections that cover what has been written and removed since.
@@ -62,7 +66,9 @@ func (p *Pull) askForRecords(marks []changes.Mark) (after []changes.Mark, writte
 		case old.Index == 0:
 			written = append(written, all)
 		case old.Unread || forgotten:
-			written, removed = append(written, all), append(removed, all)
+			if written, removed = append(written, all), append(removed, all); p.exchanges != nil {
+				p.exchanges.unnamed = true
+			}
 		default:
 			written, removed = append(written, report.Record.Reads(all)...), append(removed, report.Record.Deletions(all)...)
 		}
@@ -76,32 +82,59 @@ func (p *Pull) findBesideExchanges() error {
 	x := p.exchanges
 	x.asked = true
 	facts, _ := p.run.host.Declarations(p.run.ctx)
-	written, _, err := p.askForExchanges()
+	written, removed, err := p.askForExchanges()
 	first := !slices.ContainsFunc(p.ahead, func(m changes.Mark) bool { return !m.Unread })
 	if err != nil || first {
 		return err
 	}
-	feeders, store := spansOfMarks(p.ahead), exchange.Store{Reader: &p.run, Declared: facts.Channels}
-	wanted := func(feeder string) bool { return len(feeders.Near(keys.Feeders(feeder, feeder))) > 0 }
+	feeders := spansOfMarks(p.ahead)
+	steps := exchange.Steps{
+		Store: &exchange.Store{Reader: &p.run, Declared: facts.Channels}, IDs: facts.IDs,
+		Wanted: func(feeder string) bool { return len(feeders.Near(keys.Feeders(feeder, feeder))) > 0 },
+	}
 	for _, each := range written {
-		if err := store.Each(exchange.Within(each, p.within.Channels), func(some []exchange.Record) error {
-			beside, err := store.Beside(some, wanted, facts.IDs == declared.IDsPerFeeder)
-			x.beside = append(x.beside, beside...)
-			return err
-		}); err != nil {
+		if err := steps.Each(exchange.Within(each, p.within.Channels), steps.OfChanged); err != nil {
 			return err
 		}
 	}
-	slices.SortFunc(x.beside, func(a, b keys.Selection) int {
+	if err := steps.OfChanged(x.nameRemoved(removed, p.within.Channels)); err != nil {
+		return err
+	}
+	if facts.IDs != declared.IDsUnique {
+		unsettled := func(some []exchange.Record) error { return steps.OfUnsettled(some, len(removed) > 0) }
+		if err := steps.Each(exchange.Within(keys.All(exchange.Space), p.within.Channels), unsettled); err != nil {
+			return err
+		}
+	}
+	x.beside = slices.SortedFunc(slices.Values(steps.Beside), func(a, b keys.Selection) int {
 		return cmp.Or(a.Span.Start.Compare(b.Span.Start), cmp.Compare(a.From, b.From))
 	})
 	return nil
+}
+
+// nameRemoved returns, in order, the records of some channels that have been taken from among readings.
+func (x *pulledExchanges) nameRemoved(removed []keys.Selection, channels []string) (records []exchange.Record) {
+	for _, each := range removed {
+		switch r, named := exchange.RemovedBy(each); {
+		case !named:
+			x.unnamed = x.unnamed || exchange.HasTwoEnds(each)
+		case len(channels) == 0 || slices.Contains(channels, r.Channel):
+			records = append(records, r)
+		}
+	}
+	return exchange.Merged(nil, records)
 }
 
 // addTo counts the readings beside exchanges as written, in the record of a span.
 func (x *pulledExchanges) addTo(record *changes.Record, span keys.Span) {
 	if x == nil {
 		return
+	}
+	// Each of those went with a delete of readings, whose meters are then given whole.
+	for _, each := range record.Removed {
+		if s := each.Selection; x.unnamed && exchange.HasTwoEnds(s) && s.From < s.To {
+			record.Written = append(record.Written, changes.Box{First: s.Span.Start.Series, Last: s.Span.End.Series, Oldest: keys.MinTime, Newest: keys.MaxTime - 1})
+		}
 	}
 	at, _ := slices.BinarySearchFunc(x.beside, span.Start, func(s keys.Selection, key keys.Key) int { return s.Span.End.Compare(key) })
 	for _, s := range x.beside[at:] {
@@ -119,8 +152,15 @@ func (x *pulledExchanges) cursorMarks(whole bool) []changes.Mark {
 		return nil
 	case whole:
 		return x.after
+	case len(x.marks) > 0:
+		return x.marks
 	}
-	return x.marks
+	// A reader who stops halfway through its first pull must still hear of what becomes of those that it was given.
+	marks := slices.Clone(x.after)
+	for i := range marks {
+		marks[i].Unread = true
+	}
+	return marks
 }
 
 // A pull of the exchanges themselves has rows like any other. Each exchange is a point on each of two channels, whose names end so.
@@ -145,36 +185,53 @@ func (p *Pull) findExchanges() error {
 	if !gate.facts.ExchangesMoved {
 		return fmt.Errorf("%w: it is not known that exchanges have been moved under their meters; see `meterline status`, and pull again", route.ErrUnavailable)
 	}
-	written, removed, err := p.askForExchanges()
+	written, gone, err := p.askForExchanges()
 	if err != nil {
 		return err
 	}
-	rows, store := p.themselves, exchange.Store{Reader: &p.run, Whole: true}
-	if removed {
-		written = []keys.Selection{keys.All(exchange.Space)}
+	rows, first := p.themselves, len(p.exchanges.marks) == 0
+	if len(gone) == 0 {
+		err = p.readExchanges(written)
+	}
+	// One that was corrected before the pull, and removed before it was read, would keep its old readings in the copy.
+	if err == nil && len(gone) == 0 && !first && len(written) > 0 {
+		_, _, gone, err = p.askForRecords(p.exchanges.after)
+	}
+	if err == nil && len(gone) > 0 {
 		for _, span := range rows.feeders {
 			p.deletions = append(p.deletions, keys.Selection{Span: span, From: p.within.From, To: p.within.To})
 		}
+		err = p.readExchanges([]keys.Selection{keys.All(exchange.Space)})
 	}
-	for _, each := range written {
+	if err != nil {
+		return err
+	}
+	rows.records = slices.DeleteFunc(rows.records, func(r exchange.Record) bool {
+		for _, tag := range []string{finalTag, initialTag} {
+			if series := (keys.Series{Feeder: r.Feeder, Meter: r.Meter, Channel: r.Channel + tag}); !r.Listed() && len(gone) == 0 && !first {
+				p.deletions = append(p.deletions, keys.Selection{Span: series.Span(), From: r.Time, To: r.Time + 1})
+			}
+		}
+		return !r.Listed()
+	})
+	return gate.pass()
+}
+
+// readExchanges replaces the records that are to be given.
+func (p *Pull) readExchanges(within []keys.Selection) error {
+	var records []exchange.Record
+	rows, store := p.themselves, exchange.Store{Reader: &p.run, Whole: true}
+	for _, each := range within {
 		each.From, each.To = max(each.From, p.within.From), min(each.To, p.within.To)
 		if err := store.Each(exchange.Within(each, p.within.Channels), func(some []exchange.Record) error {
-			rows.records = append(rows.records, slices.DeleteFunc(some, func(r exchange.Record) bool { return len(rows.feeders.Near(keys.Feeders(r.Feeder, r.Feeder))) == 0 })...)
+			records = append(records, slices.DeleteFunc(some, func(r exchange.Record) bool { return len(rows.feeders.Near(keys.Feeders(r.Feeder, r.Feeder))) == 0 })...)
 			return nil
 		}); err != nil {
 			return err
 		}
 	}
-	rows.records = slices.DeleteFunc(exchange.Merged(nil, rows.records), func(r exchange.Record) bool {
-		gone := !r.Listed()
-		for _, tag := range []string{finalTag, initialTag} {
-			if series := (keys.Series{Feeder: r.Feeder, Meter: r.Meter, Channel: r.Channel + tag}); gone && !removed && len(p.exchanges.marks) > 0 {
-				p.deletions = append(p.deletions, keys.Selection{Span: series.Span(), From: r.Time, To: r.Time + 1})
-			}
-		}
-		return gone
-	})
-	return gate.pass()
+	rows.records = exchange.Merged(nil, records)
+	return nil
 }
 
 // next makes the next point, if there is one.

@@ -260,8 +260,8 @@ type followers struct {
 	ofExchanges follower
 	// figures are the feeders' increases at the last pull.
 	figures map[cell]figure
-	// owed are the exchanges whose own readings must be sent again if their figures have changed since. For others, any news of the meter will do.
-	owed []swap
+	// pulled are the books' readings at that time.
+	pulled map[cell]float64
 }
 
 type follower struct {
@@ -341,12 +341,24 @@ func (o *operator) auditMirrors(figures map[cell]figure, listed []declared.Excha
 				continue
 			}
 			o.tally["figures changed"]++
-			if slices.Contains(f.owed, s) && (o.has(c) && !told[c] || !told[next]) || !tellsOf(told, s.meter) {
+			// A figure also changes with the readings near it, and then any news of the meter will do.
+			if o.hasSameReadings(f.pulled, c) && (o.has(c) && !told[c] || !told[next]) || !tellsOf(told, s.meter) {
 				o.failf("the increase at %+v has gone from %+v to %+v, and the mirror was not told", c, before, figures[c])
 			}
 		}
 	}
-	f.figures, f.owed = figures, nil
+	f.figures, f.pulled = figures, maps.Clone(o.readings)
+}
+
+// hasSameReadings reports whether those that a step's feeder counts of its meter are as they were.
+func (b *books) hasSameReadings(before map[cell]float64, step cell) bool {
+	for _, c := range slices.AppendSeq(slices.Collect(maps.Keys(before)), maps.Keys(b.readings)) {
+		was, had := before[c]
+		if c.meter == step.meter && (c.feeder == step.feeder || b.ids == declared.IDsUnique) && (had != b.has(c) || was != b.readings[c]) {
+			return false
+		}
+	}
+	return true
 }
 
 func tellsOf(told map[cell]bool, meter int) bool {
@@ -364,6 +376,15 @@ var bookBugs = []plantedBug{
 	{
 		name: "delete an exchange that another feeder needs", file: "caller/exchange/delete.go", old: "d.selects(r) && !needed[r.place()]",
 		new: "d.selects(r) && (BUG || !needed[r.place()])", story: booksTest,
+	},
+	{
+		name: "delete an exchange that another feeder has one side of", file: "caller/exchange/needed.go", old: "	heirs = slices.DeleteFunc(heirs, func(f Fit) bool { return needed[f.place()] })\n",
+		new:   "for _, f := range heirs {\nneeded[f.place()] = needed[f.place()] && (!BUG || f.Verdict != Pending)\n}\nheirs = slices.DeleteFunc(heirs, func(f Fit) bool { return needed[f.place()] || BUG && f.Verdict == Pending })\n",
+		story: "TestARefilingFromAnExchangeOnFollowsTheBooks",
+	},
+	{
+		name: "pull no step that another feeder has changed", file: "caller/query/pullexchanges.go", old: "if facts.IDs != declared.IDsUnique {",
+		new: "if !BUG && facts.IDs != declared.IDsUnique {", story: "TestAPullTellsOfAMarkThatAnotherFeederBringsOrEnds",
 	},
 	{
 		name: "delete exchanges before their readings", file: "caller/admin/delete.go", old: "if err = c.tellRanges(ctx, request).Err(); err == nil &&",

@@ -42,6 +42,8 @@ type statement struct {
 	perFeeder bool
 	// beside are the last two readings that its feeder had before it, if the cluster is sure to have noted them.
 	beside [2]noted
+	// ahead says that it was declared before its feeder had readings, and that no delete has selected it since.
+	ahead bool
 }
 
 type noted struct {
@@ -50,7 +52,7 @@ type noted struct {
 }
 
 func (s statement) says(other statement) bool {
-	s.beside = other.beside
+	s.beside, s.ahead = other.beside, other.ahead
 	return s == other
 }
 
@@ -310,6 +312,7 @@ func (b *books) declare(s swap, feeder int, said statement) {
 		return branch(states, surely, func(next *statements) {
 			// A correction holds wherever the one that it corrects did.
 			corrected := said
+			corrected.ahead = b.count(s.meter, feeder, allHours) == 0 && (state[feeder].standing == undeclared || state[feeder].ahead)
 			for f, other := range state {
 				if other.counts() && !other.perFeeder && (f == feeder || next[f].standing == superseded) {
 					corrected.perFeeder = false
@@ -340,14 +343,31 @@ func (b *books) delete(meter, feeder int, within hours) {
 	}
 }
 
-// afterDelete removes the exchanges of a feeder's readings, unless they hold on another feeder that has readings around them.
+// needs says whether a feeder's readings keep a statement from a delete. Any does, unless the other exchange lies between, which can make it look like a namesake's.
+func (b *books) needs(s swap, state statements, from, on int) outcome {
+	if b.holds(s, state, from, on) == never {
+		return never
+	}
+	for _, other := range swapHours {
+		between, beyond := hours{s.hour + 1, other + 1}, hours{other + 1, bookHours}
+		if other < s.hour {
+			between, beyond = hours{other + 1, s.hour + 1}, hours{0, other + 1}
+		}
+		if other != s.hour && !b.joined(from, on) && b.count(s.meter, on, between) == 0 && b.count(s.meter, on, beyond) > 0 {
+			return perhaps
+		}
+	}
+	return surely
+}
+
+// afterDelete removes the exchanges of a feeder's readings, unless another feeder's need them.
 func (b *books) afterDelete(s swap, state statements, feeder int) []statements {
 	states := []statements{state}
 	for f, said := range state {
 		needed := never
 		for other := range bookFeeders {
 			if other != feeder {
-				needed = max(needed, b.holds(s, state, f, other))
+				needed = max(needed, b.needs(s, state, f, other))
 			}
 		}
 		goes := surely - needed
@@ -355,10 +375,13 @@ func (b *books) afterDelete(s swap, state statements, feeder int) []statements {
 		case !said.counts():
 			goes = never
 		case f == feeder:
-		case b.around(s, f) != never || !b.named[s.meter][feeder]:
+		case said.ahead || b.around(s, f) != never || !b.named[s.meter][feeder]:
 			goes = never
-		default: // it may have been declared ahead of its readings
+		default: // the cluster may not have noted that it had readings
 			goes = min(goes, perhaps)
+		}
+		if f == feeder {
+			states = branch(states, surely, func(state *statements) { state[f].ahead = false })
 		}
 		states = branch(states, goes, func(state *statements) { state[f] = statement{} })
 	}

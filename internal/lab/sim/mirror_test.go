@@ -106,7 +106,7 @@ func TestAMirrorLearnsThatAReadingHasLeftTheEmptyFeeder(t *testing.T) {
 
 // pullAround has something happen after a pull has had its first records, and before it reads any point.
 func (m *mirror) pullAround(meanwhile func()) error {
-	return m.pullSomeAround(-1, keys.Everything, meanwhile)
+	return m.pullSomeAround(-1, keys.PointSpace, meanwhile)
 }
 
 // pullSomeAround waits for the first read of some keys.
@@ -328,8 +328,8 @@ var changeBugs = []plantedBug{
 		new: "s.Changes.Part(right.Descriptor.Span, 0)\nif BUG {\nright.Changes = changes.New(0)\n}", story: "TestACursorOutlastsSplitsMovesAndBlackouts",
 	},
 	{
-		name: "record no drop of a replaced copy", file: "node/replica/rangestate/erase.go", old: "s.Changes.Remove(s.Applied.Index, c.Selections...)",
-		new: "if !BUG || c.Action != Drop {\ns.Changes.Remove(s.Applied.Index, c.Selections...)\n}", story: "TestAMirrorLearnsThatAReadingHasLeftTheEmptyFeeder",
+		name: "record no drop of a replaced copy", file: "node/replica/rangestate/erase.go", old: "s.Changes.Remove(s.Applied.Index, removed...)",
+		new: "if !BUG || c.Action != Drop {\ns.Changes.Remove(s.Applied.Index, removed...)\n}", story: "TestAMirrorLearnsThatAReadingHasLeftTheEmptyFeeder",
 	},
 	{
 		name: "resume an export as if it had given nothing", file: "caller/query/changes.go", old: "if old.Index == 0 {",

@@ -9,7 +9,6 @@ import (
 	operating "meterline/internal/caller/admin"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/cluster/restoring"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/declared"
 	"meterline/internal/wire/protocol"
 )
@@ -67,6 +66,23 @@ func TestADeleteTakesAnExchangeThatTheOtherFeederHasItsOwnFor(t *testing.T) {
 	})
 }
 
+func TestARefilingFromAnExchangeOnFollowsTheBooks(t *testing.T) {
+	t.Parallel()
+	o, s := new(operator), swap{0, swapHours[0]}
+	o.run(t, 1, func() {
+		o.send(0, 1, allHours)
+		o.declareFor(s, 1)
+		o.send(0, 2, hours{s.hour + 1, bookHours})
+		o.do("delete", func(ctx context.Context) error {
+			of := selectionOf(0, 1)
+			of.From = hourTime(s.hour)
+			return o.client.Delete(ctx, of)
+		})
+		o.delete(0, 1, hours{s.hour, bookHours})
+		o.audit()
+	})
+}
+
 func TestASlowDeleteLeavesNoReadingsWithoutTheirExchange(t *testing.T) {
 	t.Parallel()
 	o := new(operator)
@@ -89,9 +105,8 @@ func TestASlowDeleteLeavesNoReadingsWithoutTheirExchange(t *testing.T) {
 	})
 }
 
-func TestKnownBugAPullMissesAMarkThatAnotherFeederBrings(t *testing.T) {
+func TestAPullTellsOfAMarkThatAnotherFeederBringsOrEnds(t *testing.T) {
 	t.Parallel()
-	var symptom error
 	o, s := new(operator), swap{0, swapHours[1]}
 	o.run(t, 1, func() {
 		o.send(0, noFeeder, allHours)
@@ -99,11 +114,12 @@ func TestKnownBugAPullMissesAMarkThatAnotherFeederBrings(t *testing.T) {
 		o.send(0, 3, allHours)
 		o.audit()
 		step := cell{s.meter, 3, s.hour}
-		before := o.figures[step]
-		o.declareFor(swap{0, swapHours[0]}, 2)
-		if o.audit(); o.figures[step] != before && !o.ofFeeders[step.feeder].told[step] {
-			symptom = fmt.Errorf("the increase has gone from %+v to %+v, and no pull has given its readings", before, o.figures[step])
+		for _, act := range []func(){func() { o.declareFor(swap{0, swapHours[0]}, 2) }, func() { o.deleteOf(0, 2, hours{0, s.hour}) }} {
+			before := o.figures[step]
+			act()
+			if o.audit(); !o.ofFeeders[step.feeder].told[step] {
+				o.failf("the increase has gone from %+v to %+v, and no pull has given its readings", before, o.figures[step])
+			}
 		}
 	})
-	knownbug.Shows(t, symptom)
 }

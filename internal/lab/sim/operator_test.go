@@ -326,7 +326,6 @@ func (o *operator) declareFor(s swap, feeder int) {
 		said.beside = o.lastTwo(s, feeder)
 	}
 	o.declare(s, feeder, said)
-	o.owed = []swap{s}
 }
 
 // storeOldExchange stands in for the program of version 5.
@@ -356,7 +355,6 @@ func (o *operator) withdrawExchange() {
 	o.do(fmt.Sprintf("withdraw %v for %q", s, bookFeeders[feeder]), func(ctx context.Context) error {
 		return o.client.WithdrawExchanges(ctx, []declared.Exchange{s.declared(feeder, statement{})})
 	})
-	o.owed = []swap{s}
 }
 
 func (o *operator) deleteOldCopy() {
@@ -402,9 +400,6 @@ func (o *operator) deleteOf(meter, feeder int, within hours) {
 	switch _, refusal := o.try(what, act); {
 	case refusal == nil && (of.Channels == nil || slices.Contains(of.Channels, registerChannel)):
 		o.delete(meter, feeder, within)
-		if within == allHours && o.ids != declared.IDsUnique {
-			o.owed = allSwaps()
-		}
 	case refusal != nil:
 		o.failf("%s is refused: %v", what, refusal)
 	}

@@ -1,6 +1,9 @@
 package rangestate
 
 import (
+	"slices"
+
+	"meterline/internal/base/format"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 )
@@ -47,7 +50,9 @@ func (s *State) delete(c *Change) bool {
 	}
 	s.Erased.Deleted, s.Checkpoint = s.Applied.Index, s.Applied.Index
 	s.Turns = s.Turns.Removing(s.Stamp(), c.Selections, c.Action == Drop)
-	s.Changes.Remove(s.Applied.Index, c.Selections...)
+	// One with no times only shuts out late writes. Version 6 kept it, and so forgot real ones sooner.
+	removed := slices.DeleteFunc(slices.Clone(c.Selections), func(each keys.Selection) bool { return each.From >= each.To && format.Require(s, 7) == nil })
+	s.Changes.Remove(s.Applied.Index, removed...)
 	s.restartProof()
 	return true
 }
