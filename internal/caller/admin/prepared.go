@@ -52,6 +52,10 @@ func (c *Client) prepareDelete(ctx context.Context, q plan.Select, fresh bool) (
 	if err != nil {
 		return Prepared{}, err
 	}
+	// Those that are moved later would count as declared since, and be spared.
+	if _, err := c.spareOldExchanges(ctx, new(request)); err != nil {
+		return Prepared{}, NothingDeleted(err)
+	}
 	exchanges, err := c.exchangesInReach(ctx, &q)
 	if err != nil {
 		return Prepared{}, NothingDeleted(err)
@@ -73,9 +77,6 @@ func (c *Client) prepareDelete(ctx context.Context, q plan.Select, fresh bool) (
 	}
 	return Prepared{Fence: fenceOf(act, tickets), do: func(ctx context.Context) error {
 		if err := c.uncoverNoCopy(ctx, &request); err != nil {
-			return NothingDeleted(err)
-		}
-		if _, err := c.spareOldExchanges(ctx, new(request)); err != nil {
 			return NothingDeleted(err)
 		}
 		if err := c.useTickets(ctx, request, tickets); err != nil {

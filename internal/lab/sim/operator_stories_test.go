@@ -83,6 +83,28 @@ func TestARefilingFromAnExchangeOnFollowsTheBooks(t *testing.T) {
 	})
 }
 
+func TestAPreparedDeleteTakesAnExchangeThatHasYetToBeMoved(t *testing.T) {
+	t.Parallel()
+	o := &operator{old: true}
+	o.run(t, 1, func() {
+		o.send(0, 1, allHours)
+		for o.tally["store"] == 0 {
+			o.storeOldExchange()
+		}
+		o.convert()
+		o.requireHealth()
+		o.do("delete", func(ctx context.Context) error {
+			prepared, err := o.client.PrepareDelete(ctx, selectionOf(0, anyOne))
+			if err != nil {
+				return err
+			}
+			return prepared.Do(ctx)
+		})
+		o.delete(0, anyOne, allHours)
+		o.audit()
+	})
+}
+
 func TestASlowDeleteLeavesNoReadingsWithoutTheirExchange(t *testing.T) {
 	t.Parallel()
 	o := new(operator)
