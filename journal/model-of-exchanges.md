@@ -22,7 +22,7 @@ So it keeps every state that the manual allows, and each listing and figure rule
 
 ## What it found
 
-All but the last were mended before or as the change landed.
+All but the last were mended before or as the change landed, and that one [after 0.6.0](bugs/pull-misses-a-step-that-an-exchange-changed.md).
 
 | find | harm |
 |---|---|
@@ -32,9 +32,13 @@ All but the last were mended before or as the change landed.
 | A node with an emptied disk refused a declaration as needing version 6. | A false and final error. |
 | An exchange with no feeder, corrected with one, kept its step marked. | A mark with no end. |
 | With ids per feeder, a delete left its feeder's exchange if another feeder had its own. | A stray line in the listing. |
-| A figure loses its mark when only some of the old copy is deleted, and gets one when its id gets a second feeder. | No pull names that step. [The guide](../docs/guide/changes.md#exchanges) says so. |
+| A figure loses its mark when only some of the old copy is deleted, and gets one when its id gets a second feeder. | No pull named that step. |
 
 It missed a namesake that inherited another meter's exchange, since it has no namesakes. That was found by hand.
+
+It also missed [deletes that dropped needed exchanges](bugs/delete-by-feeder-drops-a-needed-exchange.md), because it allowed either outcome wherever the manual was silent. The manual now says which, and the model demands it:
+an exchange stays if another feeder has any of its readings, or if it was declared ahead for a feeder that is left. Only where the meter's other exchange lies between may it still go.
+With that, and with both readings demanded of every changed step, 199 of 200 seeds passed. The other showed [a real bug](bugs/prepared-delete-spares-an-unmoved-exchange.md). The old rule for one side, planted, was caught within the usual twelve, but late, so a story holds it.
 
 ## Wrong guesses
 
