@@ -27,19 +27,25 @@ type aggregate struct {
 	states
 	memory account
 	// seen, if set, numbers its distinct arguments in each group.
-	seen   *numbering
+	seen *numbering
+	*scratch
+	result vector.Vector
+}
+
+// scratch is the copy of a batch that one aggregate at a time takes. All of a step's share it.
+type scratch struct {
 	taken  vector.Buffer
 	input  batch
 	rows   []int32
 	spread []vector.Vector
-	result vector.Vector
 }
 
 func (r *Run) grouping(step algebra.Group) *grouping {
 	g := &grouping{Group: step, groups: r.numbering(typesOf(step.Keys)...), keys: r.store()}
-	inputs := slices.Clone(step.Keys)
+	inputs, shared := slices.Clone(step.Keys), new(scratch)
 	for _, e := range step.Aggregates {
-		a := &aggregate{expr: e, memory: account{run: r}, spread: make([]vector.Vector, len(e.Args))}
+		a := &aggregate{expr: e, memory: account{run: r}, scratch: shared}
+		shared.spread = vector.Sized(shared.spread, max(len(shared.spread), len(e.Args)))
 		if a.states = statesOf(e, &a.memory); e.Over.Distinct {
 			a.seen = r.numbering(append([]value.Type{value.Int8}, typesOf(e.Args[1:])...)...)
 		}

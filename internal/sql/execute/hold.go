@@ -99,6 +99,26 @@ func pieceRows(b *batch) int {
 	return max(min(vector.MaxRows, 16*vector.MaxRows/max(len(b.Columns), 1)), 1)
 }
 
+// picker copies some rows of batches into memory that it keeps and pays for.
+type picker struct {
+	piece  vector.Buffer
+	memory account
+}
+
+func (r *Run) picker() *picker { return &picker{memory: account{run: r}} }
+
+// each lends the rows in pieces, and reports whether take has wanted all.
+func (p *picker) each(b *batch, rows []int32, take func(*batch) bool) bool {
+	for some := range slices.Chunk(rows, pieceRows(b)) {
+		piece := p.piece.Gather(b, some)
+		p.memory.set(max(p.memory.bytes, piece.OwnBytes()))
+		if !take(piece) {
+			return false
+		}
+	}
+	return true
+}
+
 // keep drops all but some rows, and puts those in their order.
 func (s *store) keep(rows []int32) {
 	kept := s.memory.run.store()

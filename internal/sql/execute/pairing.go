@@ -23,6 +23,7 @@ type pairing struct {
 	// heldRows and passingRows are the pairs that are waiting to be tried.
 	heldRows, passingRows      []int32
 	heldPart, passingPart, out vector.Buffer
+	passed                     *picker
 	trimmed, pairs             batch
 	constants                  []vector.Vector
 	stretch                    int
@@ -31,7 +32,7 @@ type pairing struct {
 func (j *joining) pairing(yield func(*batch) bool) *pairing {
 	r := j.run
 	return &pairing{
-		joining: j, yield: yield, kinds: r.numbering(typesOf(j.held.keys)...), keys: r.computer(j.passing.keys...), on: sieve{computer: r.computer(j.residue)},
+		joining: j, yield: yield, passed: r.picker(), kinds: r.numbering(typesOf(j.held.keys)...), keys: r.computer(j.passing.keys...), on: sieve{computer: r.computer(j.residue)},
 		constants: make([]vector.Vector, j.held.width+j.passing.width),
 	}
 }
@@ -40,6 +41,7 @@ func (p *pairing) close() {
 	p.kinds.empty()
 	p.keys.close()
 	p.on.close()
+	p.passed.memory.close()
 }
 
 // hash makes some rows the held ones. One with a NULL key is of no kind, as it equals nothing.
@@ -133,10 +135,11 @@ func (p *pairing) try(held, passing *batch, rowsOf func(pair int) (held, passing
 	copy(p.pairs.Columns[p.held.offset:], held.Columns)
 	copy(p.pairs.Columns[p.passing.offset:], passing.Columns)
 	return p.on.each(&p.pairs, func(part *batch, from int, rows []int32) bool {
+		count := part.Len
 		if rows != nil {
-			part = p.out.Gather(part, rows)
+			count = len(rows)
 		}
-		for i := 0; (p.held.kept || p.passing.kept) && i < part.Len; i++ {
+		for i := 0; (p.held.kept || p.passing.kept) && i < count; i++ {
 			pair := from + i
 			if rows != nil {
 				pair = from + int(rows[i])
@@ -145,6 +148,9 @@ func (p *pairing) try(held, passing *batch, rowsOf func(pair int) (held, passing
 			if p.heldMet[held] = true; p.passing.kept {
 				p.met[passing] = true
 			}
+		}
+		if rows != nil {
+			return p.passed.each(part, rows, p.yield)
 		}
 		return p.yield(part)
 	})

@@ -30,7 +30,7 @@ func (r *Run) prepare(q *algebra.Query) *algebra.Query {
 		ready.Source = algebra.Common{Query: r.prepare(source.Query), With: source.With}
 	case algebra.Scan:
 		source.Args = algebra.Map(source.Args, r.fold)
-		ready.Source, ready.Steps = pushdown.Plan(source, ready.Steps, r.Env.Zone, r.eval)
+		ready.Source, ready.Steps = pushdown.Plan(source, ready.Steps, r.Env, r.eval)
 	case algebra.Meters:
 		source.WholeMeters = r.inJoin
 		ready.Source = pushdown.Meters(source, ready.Steps)

@@ -24,10 +24,11 @@ func (r *Run) filter(in batches, condition *expr, used columns) batches {
 		s := sieve{computer: r.computer(condition)}
 		defer s.close()
 		var trimmed batch
-		var out vector.Buffer
+		out := r.picker()
+		defer out.memory.close()
 		pass := func(part *batch, _ int, rows []int32) bool {
 			if part = trim(&trimmed, part, used); rows != nil {
-				part = out.Gather(part, rows)
+				return out.each(part, rows, yield)
 			}
 			return yield(part)
 		}

@@ -82,6 +82,8 @@ func (w *windowing) isSorted() bool {
 func (w *windowing) close() {
 	w.held.empty()
 	w.args.close()
+	// The next step still points into this one, and would keep rows that are no longer paid for.
+	*w = windowing{}
 }
 
 // endOfRun returns where the rows end that sort like the first of some.

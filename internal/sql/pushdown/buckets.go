@@ -37,12 +37,14 @@ func (p *pusher) grainOf(e *expr) (g grain, exact bool) {
 	if isTime(e) {
 		return finest, true
 	}
+	p.budget.Step(0)
 	inner := soleVariable(e)
 	if inner == nil {
 		return grain{}, false
 	}
 	// Arguments that are wrong are left to fail when a row meets them.
 	if sqlerr.Try(func() { g, exact = p.bucketCall(e, inner) }) != nil || g.cut {
+		p.budget.Check() // the failure may have been the statement's end
 		return g, exact
 	}
 	g, exact = p.grainOf(inner)
@@ -147,7 +149,7 @@ func (p *pusher) calendar(word string, zone *time.Location, withOffset bool) (g 
 	if !inWindow {
 		from, to = keys.MinTime/1000, keys.MaxTime/1000
 	}
-	changes, tidy := clockChanges(zone, from-width-value.Day, to, width+unit.Months*value.Day)
+	changes, tidy := p.clockChanges(clockQuestion{zone, from - width - value.Day, to, width + unit.Months*value.Day})
 	switch {
 	case !tidy || !inWindow && changes: // a plan knows a zone's rules only within its window
 		return finest, false
@@ -155,6 +157,25 @@ func (p *pusher) calendar(word string, zone *time.Location, withOffset bool) (g 
 		return grain{cut: true, zone: zone, width: width, months: unit.Months}, withOffset || unit.Micros == 0
 	}
 	return fixed(width, builtin.AMonday-value.Offset(from, zone)), true
+}
+
+type (
+	clockQuestion struct {
+		zone           *time.Location
+		from, to, unit int64
+	}
+	clockAnswer struct{ changes, tidy bool }
+)
+
+func (p *pusher) clockChanges(q clockQuestion) (changes, tidy bool) {
+	const walkBytes = 1 << 20
+	a, known := p.clocks[q]
+	if !known {
+		p.budget.Step(walkBytes)
+		a.changes, a.tidy = clockChanges(q.zone, q.from, q.to, q.unit)
+		p.clocks[q] = a
+	}
+	return a.changes, a.tidy
 }
 
 // epochGrain recognizes what Grafana rounds down: extract(epoch FROM time) / seconds.

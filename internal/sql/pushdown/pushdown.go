@@ -12,6 +12,7 @@ import (
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
 	"meterline/internal/sql/algebra"
+	"meterline/internal/sql/budget"
 	"meterline/internal/sql/builtin"
 	"meterline/internal/sql/value"
 )
@@ -19,12 +20,18 @@ import (
 // maxColumnTerms keeps columns that are built on columns from growing without bound.
 const maxColumnTerms = 128
 
+// maxInlinedTerms bounds what all the steps grow by when their columns are written out, since each use of one repeats it.
+const maxInlinedTerms = 1 << 14
+
 type expr = algebra.Expr
 
 type pusher struct {
 	plan.Plan
-	zone *time.Location
-	eval Eval
+	zone   *time.Location
+	eval   Eval
+	budget *budget.Budget
+	// clocks has what clockChanges has found, which can mean a walk through centuries.
+	clocks map[clockQuestion]clockAnswer
 	// columns are those of the steps taken so far.
 	columns []*expr
 	// unchecked has conditions on the plan's rows that the plan does not apply.
@@ -38,9 +45,9 @@ type pusher struct {
 }
 
 // Plan returns the source that stands for a scan, and the steps that are left. Constants must have been folded.
-func Plan(scan algebra.Scan, steps []algebra.Step, zone *time.Location, eval Eval) (algebra.Source, []algebra.Step) {
+func Plan(scan algebra.Scan, steps []algebra.Step, env *value.Env, eval Eval) (algebra.Source, []algebra.Step) {
 	all := scan.Columns()
-	p := &pusher{Plan: plan.Plan{Strict: true}, zone: zone, eval: eval, columns: all, selectable: plan.Series}
+	p := &pusher{Plan: plan.Plan{Strict: true}, zone: env.Zone, eval: eval, budget: env.Budget, clocks: map[clockQuestion]clockAnswer{}, columns: all, selectable: plan.Series}
 	p.Source, p.Select = scan.Of, plan.Select{From: keys.MinTime, To: keys.MaxTime, Apart: true}
 	if p.By = scan.By; len(scan.Args) > 0 {
 		p.takeArguments(scan.Args)
@@ -64,17 +71,18 @@ func Plan(scan algebra.Scan, steps []algebra.Step, zone *time.Location, eval Eva
 
 // take returns the steps that it could not.
 func (p *pusher) take(steps []algebra.Step) []algebra.Step {
-	for ; len(steps) > 0; steps = steps[1:] {
+	for grown := 0; len(steps) > 0; steps = steps[1:] {
 		correlated := false
 		var inline func(*expr) *expr
 		inline = func(e *expr) *expr {
 			if correlated = correlated || e.Query != nil; e.Kind == algebra.Column {
+				grown += p.columns[e.Index].Size() - 1
 				return p.columns[e.Index]
 			}
 			return e.Map(inline)
 		}
 		inlined := steps[0].Map(inline)
-		if correlated {
+		if correlated || grown > maxInlinedTerms {
 			return steps
 		}
 		switch step := inlined.(type) {

@@ -2,6 +2,7 @@ package vector
 
 import (
 	"iter"
+	"unsafe"
 
 	"meterline/internal/sql/value"
 )
@@ -35,6 +36,16 @@ func (b *Batch) Bytes() (bytes int) {
 			bytes += b.Len * column.Bytes()
 		} else if column != nil {
 			bytes += column.Bytes()
+		}
+	}
+	return bytes
+}
+
+// OwnBytes is the memory of a copy of another batch's rows, whose texts it shares.
+func (b *Batch) OwnBytes() (bytes int) {
+	for _, v := range b.Columns {
+		if v != nil {
+			bytes += 8*len(v.Words) + 16*len(v.Texts) + int(unsafe.Sizeof(value.Value{}))*len(v.Values) + len(v.Nulls)
 		}
 	}
 	return bytes
