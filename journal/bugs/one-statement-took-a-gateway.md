@@ -13,4 +13,4 @@
 
 **What it leaves.** Memory is still charged by each step, and not where vectors are made, so a new step can forget it. The random statements' test has no wide rows.
 
-**Tests.** `TestWideStatementsKeepToTheirMemory`, `TestPlanningCanBeCancelled` and `TestAPlanIsNoLargerThanItsStatementAllows`.
+**Tests.** `TestWideStatementsKeepToTheirMemory`, `TestPlanningCanBeCancelled` and `TestAPlanIsNoLargerThanItsStatementAllows`. Each fails without the fixes; their cases of many aggregates and many days passed before too.
