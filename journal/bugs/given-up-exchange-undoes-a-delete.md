@@ -12,6 +12,7 @@
 Each would also make the next pull of exchanges give all of them again.
 
 **Costs.** One more entry and flush in that range, which at first also has the directory, and turns back the registrations that are in flight there. One client's deletes are now four a second in all, and not four for each range.
-A delete that does remove an exchange waits 250 ms for its second entry. `purge` waits for that range's nodes after any delete.
+A delete that does remove an exchange waits 250 ms for its second entry: on busy cores, the median of nine in a row went from 0.29 s to 0.59 s.
+`purge` waits for that range's nodes after any delete.
 
 **Test.** `TestADeclarationThatWasGivenUpUndoesNoLaterDelete`, by meter, by feeder and by both. It fails without the fix.

@@ -14,6 +14,7 @@ A delete no longer writes spared exchanges again to tell pulls of them.
 **Not taken.** Giving the readings beside every exchange, which would have every such meter billed again each night. A hash of the verdicts in the cursor, which would miss one that changes and changes back between two pulls, while a bill is made.
 
 **Cost.** Each such pull reads all exchanges and their meters' directory entries, and repeats two readings for each of those steps until an admin declares it for its feeder.
+With 100,000 exchanges on five busy nodes, a pull of one feeder with no news took 0.81 s, against 0.08 s at 0.6.0 (medians of seven).
 
 ## A deleted exchange
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	exchanges "meterline/internal/caller/exchange"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
@@ -159,4 +160,21 @@ func TestAnExchangeOutlastsARefilingDuringADelete(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Feeder 30's record then looks like that of a meter which was refiled to feeder 20, and is now being erased.
+func TestKnownBugADeleteTakesAnotherFeedersExchangeThatHasLostAllItsReadings(t *testing.T) {
+	t.Parallel()
+	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
+		s := swapped{joiners: w.newJoiners(declared.IDsUndeclared), admin: w.newClient()}
+		a := &analyst{w: w, client: w.newClient()}
+		s.name = s.point("", 1, 0).Series
+		s.send("20", daily{-2: 900, -1: 901})
+		s.send("30", daily{-2: 100, -1: 101})
+		s.declareFor("30")
+		s.deleteOf("30", keys.MinTime, swapTime)
+		w.complain(a.checkExchange(s.name))
+		s.delete("20")
+		return a.checkExchange(s.name)
+	}))
 }
