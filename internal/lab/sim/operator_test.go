@@ -69,6 +69,8 @@ type operator struct {
 	backups       []savedBooks
 	// old says that its exchanges have yet to be moved under their meters, and stormy that it meets faults.
 	old, stormy bool
+	// upgraded says that a cluster which began at an earlier version has reached the latest.
+	upgraded bool
 	// reshape, if set, comes before the founding.
 	reshape func(*world)
 	// stricken says that a fault may be under way.
@@ -413,7 +415,14 @@ func (o *operator) changeIDs() {
 }
 
 func (o *operator) changeIDsTo(ids declared.IDs) {
-	o.do(fmt.Sprint("ids ", ids), func(ctx context.Context) error { return o.client.DeclareIDs(ctx, ids) })
+	what, act := fmt.Sprint("ids ", ids), func(ctx context.Context) error { return o.client.DeclareIDs(ctx, ids) }
+	if o.foundedAt != 0 && !o.upgraded && o.ids == declared.IDsPerFeeder && ids != o.ids {
+		if _, refusal := o.try(what, act); !errors.Is(refusal, format.NotYetError(7)) {
+			o.failf("%s does not wait for the upgrade: %v", what, refusal)
+		}
+		return
+	}
+	o.do(what, act)
 	o.declareIDs(ids)
 	o.figures = nil // no exchange has changed them
 }
@@ -467,6 +476,7 @@ func (o *operator) finishTheUpgrade() {
 		_, err := o.client.FinishUpgrade(ctx, operating.FinishOptions{})
 		return err
 	})
+	o.upgraded = true
 }
 
 func (o *operator) backUp() { o.backUpWith(operating.BackupOptions{}) }

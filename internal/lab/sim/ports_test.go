@@ -13,6 +13,7 @@ import (
 	"meterline/internal/caller/backup"
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
+	"meterline/internal/cluster/lineage"
 	"meterline/internal/node"
 	"meterline/internal/wire/protocol"
 	"meterline/internal/wire/transport"
@@ -139,6 +140,7 @@ func (s *site) followProcess(m *machine) {
 	}
 	if p != nil && m.node.Settings().ID != "" {
 		p.member.RaiseVersion(m.node.Version())
+		p.member.Set(m.node.Settings().ID, lineage.Line{At: 1}) // a client takes the version only from a node that has a lineage
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
