@@ -1,9 +1,13 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"strings"
 	"testing"
+
+	"meterline/internal/lab/knownbug"
 )
 
 func TestARunningWriteFollowsTheIgnoredTags(t *testing.T) {
@@ -21,4 +25,19 @@ func TestARunningWriteFollowsTheIgnoredTags(t *testing.T) {
 		return strings.Contains(out, "1,2,p.kw,2026")
 	})
 	u.contains(finish(), "saved")
+}
+
+func TestKnownBugSeriesThatDifferInAnIgnoredTagOverwriteEachOtherAcrossBodies(t *testing.T) {
+	t.Parallel()
+	_, u := startCluster(t)
+	u.run(0, "", "declare", "ignored-tags", "circuit")
+	var code int
+	for _, line := range []string{"p,feeder=1,meter=1,circuit=a kw=1 1767225600\n", "p,feeder=1,meter=1,circuit=b kw=2 1767225600\n"} {
+		code = Run(t.Context(), []string{"write", "--precision", "s", "--addr", u.addr}, strings.NewReader(line), io.Discard, io.Discard)
+	}
+	var symptom error
+	if code == 0 && u.values("1") == "2" {
+		symptom = errors.New("the second circuit's reading has replaced the first's")
+	}
+	knownbug.Shows(t, symptom)
 }
