@@ -30,3 +30,12 @@ Zeros from a meter's very first reading had been forgotten, and were 42 of the 5
 **Tests.** `TestADayAmidLongFalseZerosIsEstimated`, `TestZerosFromAMetersFirstReadingAreTheSameInEveryWindow`, `TestAFallIsExplainedByTheSameReadingsInEveryWindow` and `TestAFaultyRegistersDayThatIsMeasuredInOneWindowIsTheSameInAll` fail without it. `TestZerosThatAreKnownToBeTrueAreMeasured` holds the other side.
 
 **Cost.** The true zeros of an undeclared counter, or of a replaced meter that stays idle, are marked until that is declared. An increase fails while a restore holds times within six days of it, and not four.
+
+| a feeder's hourly increase for one day, by HTTP: the least of 31, in ms, on five nodes that shared eight busy cores | 0.6.0 | now |
+|---|---|---|
+| 100 registers, read every 15 minutes | 12.3 | 12.5 |
+| 30 registers, read every 10 s | 13.3 | 9.9 |
+| 100 that have read zero for all of their year | 10.7 | 28.2 |
+| 100 undeclared counters that are reset daily | 42.5 | 122.1 |
+
+The data had just been written, and the medians were two to five times those. The time for registers that are never used grows with their history, which was not measured beyond a year.
