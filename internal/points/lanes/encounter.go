@@ -53,7 +53,7 @@ type trace struct {
 	stalls []int
 }
 
-func traceOf(all run.Points) *trace {
+func traceOf(all run.Points, d *estimator.Declaration) *trace {
 	var shown run.Points
 	var gaps []float64
 	for i, value := range all.Values {
@@ -72,6 +72,8 @@ func traceOf(all run.Points) *trace {
 		t.low, t.high = slices.Min(shown.Values), slices.Max(shown.Values)
 		t.measureDigits()
 		t.measureUse()
+		// Such a fall is then a rollover or an export, which only some windows read.
+		t.counter = t.counter && !d.IsNet() && (d.Top == 0 || d.Resets != nil)
 	}
 	for k := range t.Len() {
 		if t.First(k) < t.Last(k) && t.leavesAfter(t.Last(k)) {

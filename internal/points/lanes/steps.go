@@ -66,7 +66,7 @@ func (l *Lanes) identify(limit int) {
 	if len(all) > 1 {
 		traces := map[*lane]*trace{}
 		for _, own := range all {
-			traces[own] = traceOf(sent[own].Readings)
+			traces[own] = traceOf(sent[own].Readings, &own.declared)
 			own.scale = traces[own].scale
 		}
 		l.findDoubts(all, traces)
@@ -87,10 +87,10 @@ func (l *Lanes) assign(fresh []*lane, lanes map[*lane][]run.Reading, meters map[
 		}
 		for _, m := range l.meters {
 			if alone == nil {
-				alone = traceOf(together(run.Points{}, lanes[own]))
+				alone = traceOf(together(run.Points{}, lanes[own]), &own.declared)
 			}
 			if traces[m] == nil {
-				traces[m] = traceOf(known[m])
+				traces[m] = traceOf(known[m], &own.declared)
 			}
 			if arePlainlyTwo(alone, traces[m]) {
 				continue

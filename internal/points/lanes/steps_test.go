@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"meterline/internal/points/estimator"
 	"meterline/internal/points/run"
 )
 
@@ -18,7 +19,7 @@ func TestNoLanesArePlainlyTwoThatWouldMeetAsOne(t *testing.T) {
 		for i, at := range p.Times {
 			readings = append(readings, run.Reading{Time: at + late, Value: math.Round(math.Mod(p.Values[i]+higher, 1e5)/digit) * digit})
 		}
-		return traceOf(together(run.Points{}, readings))
+		return traceOf(together(run.Points{}, readings), new(estimator.Declaration))
 	}
 	for range 10_000 {
 		if a, b := draw(), draw(); arePlainlyTwo(a, b) {
