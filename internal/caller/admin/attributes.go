@@ -89,11 +89,25 @@ func (c *Client) prepareLoad(ctx context.Context, table *AttributeTable) (load i
 	}); err != nil {
 		return 0, err
 	}
-	catalog, err := c.attributes(ctx).Catalog()
+	catalog, err := c.catalogForLoads(ctx)
 	if err != nil {
 		return 0, err
 	}
 	return catalog.NextLoad(time.Now().UnixNano()), catalog.Admit(table.Names)
+}
+
+// catalogForLoads goes by all entries while a loss may have taken the catalog. A load with too low a number would replace nothing.
+func (c *Client) catalogForLoads(ctx context.Context) (attributes.Catalog, error) {
+	facts, err := c.markedDeclarations(ctx)
+	if err != nil {
+		return attributes.Catalog{}, err
+	}
+	store := c.attributes(ctx)
+	catalog, err := store.Catalog()
+	if err == nil && (facts.Unsure || len(store.Lost) > 0) {
+		err = store.Recount(&catalog)
+	}
+	return catalog, err
 }
 
 // requireNoRestore fails while one may bring attributes.

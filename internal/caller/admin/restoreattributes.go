@@ -59,7 +59,7 @@ func (r *restore) admitAttributes(ctx context.Context, feeders map[string][]stri
 		return err
 	}
 	saved.names, saved.loads = slices.Sorted(maps.Keys(names)), slices.Sorted(maps.Keys(loads))
-	catalog, err := r.client.attributes(ctx).Catalog()
+	catalog, err := r.client.catalogForLoads(ctx)
 	if err != nil {
 		return err
 	} else if err := catalog.Admit(saved.names); err != nil {
@@ -84,15 +84,19 @@ func (r *restore) reserveLoads(ctx context.Context) error {
 	if len(r.attributes.loads) == 0 || r.options.Overwrite {
 		return nil
 	}
-	return r.client.attributes(ctx).Reserve(r.order.Name.String(), r.attributes.names, len(r.attributes.loads))
+	catalog, err := r.client.catalogForLoads(ctx)
+	if err != nil {
+		return err
+	}
+	return r.client.attributes(ctx).Reserve(&catalog, r.order.Name.String(), r.attributes.names, len(r.attributes.loads))
 }
 
 // firstLoad numbers the backup's loads as earlier than all the cluster's, or with Overwrite as later.
-func (r *restore) firstLoad(store *attributes.Store) (int64, error) {
+func (r *restore) firstLoad(ctx context.Context) (int64, error) {
 	if !r.options.Overwrite {
-		return store.Reserved(r.order.Name.String())
+		return r.client.attributes(ctx).Reserved(r.order.Name.String())
 	}
-	catalog, err := store.Catalog()
+	catalog, err := r.client.catalogForLoads(ctx)
 	return catalog.NextLoad(time.Now().UnixNano()), err
 }
 
@@ -102,7 +106,7 @@ func (r *restore) bringAttributes(ctx context.Context) error {
 	if len(saved.loads) == 0 {
 		return nil
 	}
-	first, err := r.firstLoad(store)
+	first, err := r.firstLoad(ctx)
 	if err == nil {
 		err = store.Begin(saved.names, first+int64(len(saved.loads)))
 	}

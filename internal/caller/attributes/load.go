@@ -19,7 +19,7 @@ const EntriesPerPart = 1 << 17
 // mostTries bounds how often a step begins again for a load or delete that came between.
 const mostTries = 16
 
-// NextLoad returns a number above those of all loads that have begun. It is at least the seconds since 1970, in case a loss has taken the catalog.
+// NextLoad returns a number above those of all loads that have begun. It is at least the seconds since 1970, which leaves room below for restores.
 func (c *Catalog) NextLoad(now int64) int64 { return max(c.lastLoad+1, now/1e9) }
 
 // Admit says why the cluster has no room for some names.

@@ -72,18 +72,19 @@ func startsOf(space byte, ids []string) []string {
 type Catalog struct {
 	// Names ascend.
 	Names []string
-	// lastLoad is the greatest number that a load has taken, and lastDelete is drawn anew by each delete.
-	lastLoad   int64
-	lastDelete float64
+	// firstLoad and lastLoad bound the numbers that loads have taken, and lastDelete is drawn anew by each delete.
+	firstLoad, lastLoad int64
+	lastDelete          float64
 }
 
 // Catalog reads it.
 func (s *Store) Catalog() (c Catalog, err error) {
+	c.firstLoad = restoresEnd
 	err = s.scan([]keys.Span{catalog}, nil, func(_, _, channel string, points []digest.Row) bool {
 		if name, last := keys.Exchanged(channel), &points[len(points)-1]; name == "" {
 			c.lastDelete = last.First
 		} else {
-			c.Names, c.lastLoad = append(c.Names, name), max(c.lastLoad, last.Start)
+			c.Names, c.firstLoad, c.lastLoad = append(c.Names, name), min(c.firstLoad, points[0].Start), max(c.lastLoad, last.Start)
 		}
 		return true
 	})

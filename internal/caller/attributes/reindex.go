@@ -1,12 +1,31 @@
 package attributes
 
 import (
-	"maps"
 	"slices"
 
 	"meterline/internal/points/attribute"
 	"meterline/internal/points/keys"
 )
+
+// Recount adds to a catalog the names and numbers of all entries. It is for after a loss, which may have taken it and left them.
+func (s *Store) Recount(c *Catalog) error {
+	return s.EachWithin(Space, func(m attribute.Meter) bool {
+		c.count(m)
+		return true
+	})
+}
+
+func (c *Catalog) count(m attribute.Meter) {
+	for _, e := range m {
+		c.firstLoad, c.lastLoad = min(c.firstLoad, e.Load), max(c.lastLoad, e.Load)
+		for cell := range e.Cells {
+			name, _ := cell.Split()
+			if at, known := slices.BinarySearch(c.Names, name); !known {
+				c.Names = slices.Insert(c.Names, at, name)
+			}
+		}
+	}
+}
 
 // Reindex makes the index and the names again from the entries, for some meters from a key on. It is for after a loss, which may have taken only those.
 // It returns the key to go on from, which at last is Space.End.
@@ -20,7 +39,7 @@ func (s *Store) Reindex(from keys.Key) (next keys.Key, err error) {
 
 func (s *Store) reindexOnce(from keys.Key, undisturbed func() error) (next keys.Key, err error) {
 	var part Part
-	names, first, last, next := map[string]bool{}, int64(keys.MaxTime), int64(keys.MinTime), Space.End
+	found, next := Catalog{firstLoad: keys.MaxTime, lastLoad: keys.MinTime}, Space.End
 	if err := s.EachWithin(keys.Span{Start: from, End: Space.End}, func(m attribute.Meter) bool {
 		if part.Len() >= EntriesPerPart {
 			next = keys.Records(keys.SpaceAttributes, m[0].Meter).Start
@@ -28,19 +47,15 @@ func (s *Store) reindexOnce(from keys.Key, undisturbed func() error) (next keys.
 		}
 		for _, e := range m {
 			part.Add(e)
-			first, last = min(first, e.Load), max(last, e.Load)
-			for cell := range e.Cells {
-				name, _ := cell.Split()
-				names[name] = true
-			}
 		}
+		found.count(m)
 		return true
 	}); err != nil {
 		return from, err
 	}
 	// Later loads and restores take their numbers from the catalog.
-	for _, load := range []int64{first, last} {
-		if err := s.Begin(slices.Sorted(maps.Keys(names)), load); err != nil {
+	for _, load := range []int64{found.firstLoad, found.lastLoad} {
+		if err := s.Begin(found.Names, load); err != nil {
 			return from, err
 		}
 	}

@@ -22,16 +22,8 @@ func restoreID(restore string) string { return attribute.CellOf("", "\x00"+resto
 
 // Reserve sets aside numbers for so many loads of a restore. It is for before that has stored an entry:
 // a later run must use the same numbers, or what the first has stored would outrank the rest.
-func (s *Store) Reserve(restore string, names []string, loads int) error {
-	least := int64(restoresEnd)
-	if err := s.scan([]keys.Span{catalog}, nil, func(_, _, channel string, points []digest.Row) bool {
-		if keys.Exchanged(channel) != "" {
-			least = min(least, points[0].Start)
-		}
-		return true
-	}); err != nil {
-		return err
-	}
+func (s *Store) Reserve(c *Catalog, restore string, names []string, loads int) error {
+	least := c.firstLoad
 	if least < restoresEnd/2 {
 		least = min(least, oldFirst)
 	} else if own, err := s.Reserved(restore); err != nil || own == least {
