@@ -16,12 +16,13 @@ import (
 
 // The ids, the ignored tags and the buckets are the rules of writes: they say whether a reading is taken, and as what.
 // Live readings go on during a restore, so it gives those first, and holds all writes until the nodes follow them.
+// The declared channels come with them, since totals of the live readings go by those.
 
 var allWrites = restoring.Hold{Span: keys.Space(keys.SpacePoints), From: keys.MinTime, To: keys.MaxTime, Guard: true}
 
 // owedRules says which of them a restore has yet to give.
 type owedRules struct {
-	ids, tags, buckets bool
+	ids, tags, channels, buckets bool
 	// pause says that an earlier run may have given them, and ended before the nodes followed.
 	pause bool
 }
@@ -47,9 +48,12 @@ func (r *restore) planRules(ctx context.Context, begun restoring.Marks) (err err
 	} else if err := facts.AdmitSaved(saved.Channels); err != nil && len(begun) == 0 {
 		return route.Invalid(err)
 	}
-	lacking, err := declared.Lacking(own.History, declared.Facts{IgnoredTags: saved.IgnoredTags}, string(r.manifest.ID))
-	if r.owes.tags = len(lacking) > 0; err != nil {
+	lacking, err := declared.Lacking(own.History, declared.Facts{IgnoredTags: saved.IgnoredTags, Channels: saved.Channels}, string(r.manifest.ID))
+	if err != nil {
 		return err
+	}
+	for _, change := range lacking {
+		r.owes.tags, r.owes.channels = r.owes.tags || change.IgnoredTags != nil, r.owes.channels || change.Channel != nil
 	}
 	if _, has := r.manifest.Settings[bucketsSetting]; has {
 		own, err = r.bucketsSetting(ctx)
@@ -71,8 +75,8 @@ func (r *restore) bucketsSetting(ctx context.Context) (setting.State, error) {
 func (r *restore) giveRules(ctx context.Context) (restoring.Marks, error) {
 	r.order.Follows = r.order.Run // so that no further claim revives a restore that has been given up
 	saved, err := r.savedDeclarations()
-	if err == nil && (r.owes.ids || r.owes.tags || r.owes.pause) {
-		err = r.giveDeclarations(ctx, declared.Facts{IDs: r.ids, IgnoredTags: saved.IgnoredTags})
+	if err == nil && (r.owes.ids || r.owes.tags || r.owes.channels || r.owes.pause) {
+		err = r.giveDeclarations(ctx, declared.Facts{IDs: r.ids, IgnoredTags: saved.IgnoredTags, Channels: saved.Channels})
 	}
 	var buckets setting.State
 	if err == nil && r.owes.buckets {
