@@ -62,6 +62,9 @@ func showBuckets(cmd *cobra.Command, c *client.Client, asJSON bool) error {
 }
 
 func printBuckets(w io.Writer, b client.Buckets) {
+	if b.Lost {
+		sayf(w, "an accepted loss may have taken the lists; give them again with `meterline buckets set`")
+	}
 	sayf(w, "accepted: %s", describeAccepted("name", b.Names, b.All, b.First))
 	sayf(w, "orgs: %s", describeAccepted("org", b.Orgs, b.All || b.AllOrgs, b.FirstOrg))
 }

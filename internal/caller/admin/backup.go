@@ -314,6 +314,8 @@ func (c *Client) settings(ctx context.Context) (map[string]string, error) {
 			return nil, err
 		} else if state.IsSet {
 			values[name] = state.Value
+		} else if name == bucketsSetting && state.IsShut() {
+			values[bucketsLost] = "true"
 		}
 	}
 	return values, nil

@@ -12,6 +12,9 @@ import (
 	"meterline/internal/points/keys"
 )
 
+// bucketsLost is among a backup's settings in their place. Earlier releases pass over it.
+const bucketsLost = "buckets lost"
+
 // gapsOf returns what a backup may lack, of all that a restore of some feeders needs. A backup with any gap is partial:
 // it removes no older one, does not count for the age of backups, and is restored only on request.
 func gapsOf(m *backup.Manifest, only []backup.Span) (gaps []scan.Gap) {
@@ -26,6 +29,9 @@ func gapsOf(m *backup.Manifest, only []backup.Span) (gaps []scan.Gap) {
 	}
 	if m.Settings[retentionSetting] == lostRetention && len(only) == 0 {
 		add(settings, "the retention was lost when backup %d was made, and `meterline retention` had yet to set it again")
+	}
+	if m.Settings[bucketsLost] != "" && len(only) == 0 {
+		add(settings, "the buckets were lost when backup %d was made, and `meterline buckets set` had yet to give them again")
 	}
 	for _, part := range m.AllParts() {
 		for _, lost := range part.Lost {

@@ -28,6 +28,8 @@ type Buckets struct {
 	// First and FirstOrg mean that the cluster will take the first name, or org, that a write uses.
 	First    bool `json:"first,omitzero"`
 	FirstOrg bool `json:"first_org,omitzero"`
+	// Lost means that an accepted loss may have taken the lists, and none has been set since.
+	Lost bool `json:"lost,omitzero"`
 }
 
 // Accepts reports whether a write may use the name.
@@ -99,7 +101,7 @@ func (c *Client) bucketsIn(ctx context.Context, state setting.State) (b Buckets,
 		}
 	} else {
 		b, err = c.foundingBuckets(ctx)
-		b.First = !b.All && state.Open()
+		b.First, b.Lost = !b.All && state.Open(), state.IsShut()
 	}
 	// A list from before orgs were guarded let these pass, and collectors rely on that.
 	if !b.All && !b.namesOrgs() {
@@ -147,7 +149,7 @@ func (b Buckets) checkAsList() error {
 
 // bucketsAfter returns the setting's value once an admin has given it a list.
 func (c *Client) bucketsAfter(ctx context.Context, before setting.State, b Buckets) (string, error) {
-	b.FirstOrg = false // it comes back with a list that was read, and is not the admin's to set
+	b.FirstOrg, b.Lost = false, false // they come back with a list that was read, and are not the admin's to set
 	if !b.All && len(b.Names) == 0 {
 		b.Names = []string{""}
 	}

@@ -92,8 +92,13 @@ func Propose(ctx context.Context, log Log, value string) error {
 	return log.Add(ctx, Entry{adopted, state.Proposals[0]})
 }
 
+// Two proposals that cross both lose.
+var shutting = [...]string{"lost", "shut"}
+
+// IsShut reports whether the setting has had no value since Shut.
+func (s State) IsShut() bool { return !s.IsSet && slices.Contains(s.Proposals, shutting[0]) }
+
 // Shut keeps a setting that has no value from taking a proposal. It is for one whose value may have been lost.
 func Shut(ctx context.Context, log Log) error {
-	// Two proposals that cross both lose.
-	return errors.Join(log.Add(ctx, Entry{proposed, "lost"}), log.Add(ctx, Entry{proposed, "shut"}))
+	return errors.Join(log.Add(ctx, Entry{proposed, shutting[0]}), log.Add(ctx, Entry{proposed, shutting[1]}))
 }
