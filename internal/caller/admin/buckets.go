@@ -28,8 +28,8 @@ type Buckets struct {
 	// First and FirstOrg mean that the cluster will take the first name, or org, that a write uses.
 	First    bool `json:"first,omitzero"`
 	FirstOrg bool `json:"first_org,omitzero"`
-	// Lost means that an accepted loss may have taken the lists, and none has been set since.
-	Lost bool `json:"lost,omitzero"`
+	// Lost means that an accepted loss may have taken the lists, and none has been set since. It is never stored.
+	Lost bool `json:"lost,omitzero" since:"7"`
 }
 
 // Accepts reports whether a write may use the name.
@@ -48,7 +48,7 @@ func (b Buckets) encode() (string, error) {
 			return "", route.Invalid(err)
 		}
 	}
-	b.Names, b.Orgs = sortedSet(b.Names), sortedSet(b.Orgs)
+	b.Names, b.Orgs, b.Lost = sortedSet(b.Names), sortedSet(b.Orgs), false
 	text, err := json.Marshal(b)
 	return string(text), err
 }
@@ -149,7 +149,7 @@ func (b Buckets) checkAsList() error {
 
 // bucketsAfter returns the setting's value once an admin has given it a list.
 func (c *Client) bucketsAfter(ctx context.Context, before setting.State, b Buckets) (string, error) {
-	b.FirstOrg, b.Lost = false, false // they come back with a list that was read, and are not the admin's to set
+	b.FirstOrg = false // it comes back with a list that was read, and is not the admin's to set
 	if !b.All && len(b.Names) == 0 {
 		b.Names = []string{""}
 	}
