@@ -23,3 +23,4 @@ It cannot check that such a test shows what its cell says.
 Its first runs came after the single bugs had been fixed, and found [three more](bugs/three-cells-of-the-matrix.md). A change of a declaration or setting that was given up undid nothing, whether its bytes came after the old value was given again or after an erase.
 
 At first its loss took no setting, since the witnesses' logs still had them all. It now has the logs cut first, and fails a scenario that puts nothing in doubt.
+The control of late writes failed in one of the first eight runs: held bytes with nothing after them did not take effect. They need not, so the control now sends them until they do. The checks themselves are as they were.

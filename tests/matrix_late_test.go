@@ -23,8 +23,11 @@ func deliverLate(tr trial) {
 			throughout(tr.t, 300*time.Millisecond, func() error { return one.shows(later) })
 		}
 		tr.giveBackground()
-		tr.holdUp(k)()
-		eventually(tr.t, "the change that nothing has overtaken", func() error { return one.shows(changed) })
+		// This shows that such bytes can take effect. They need not, as when they were sent to a seat that does not lead.
+		eventually(tr.t, "a change that nothing has overtaken", func() error {
+			tr.holdUp(k)()
+			return one.shows(changed)
+		})
 	}
 }
 

@@ -66,12 +66,12 @@ var mechanisms = []mechanism{
 	{name: "expiry", scenario: expireAll, excused: map[string]string{"retention": "It is the mechanism."}},
 	{name: "pulls", scenario: pullEachChange, excused: forSettings("No pull has settings."), tests: map[string][]string{
 		"readings":   {"TestAMirrorFedByChangesEqualsAnExport"},
-		"exchanges":  {"TestAPullGivesTheReadingsBesideAnExchangeAgain"},
+		"exchanges":  {"TestAPullGivesTheReadingsBesideAnExchangeAgain", "TestAPullOfExchangesBesideADeleteLeavesNoneThatWasCorrected"},
 		"attributes": {"TestAPullOfAttributesKeepsNoValueThatWasReplacedBeforeIt"},
 	}},
 	{name: "long answers beside a delete", excused: forSettings("No delete takes a setting, and one range has all."), tests: map[string][]string{
 		"readings":   {"TestALongAnswerOutlastsARefilingAndTwoKeepers"},
-		"exchanges":  {"TestATotalIncreaseKeepsAnExchangeWhoseFeederIsDeletedMeanwhile"},
+		"exchanges":  {"TestAPinnedIncreaseKeepsTheExchangeOfAMeterThatIsDeletedMeanwhile", "TestAPullOfExchangesMixesNoTwoDeclarations"},
 		"attributes": {"TestAListingBesideADeleteGivesNoReplacedAttribute"},
 	}},
 	{name: "late writes", scenario: deliverLate, excused: map[string]string{
@@ -79,6 +79,7 @@ var mechanisms = []mechanism{
 		"exchanges": "No text tells its write from a read, so the simulator holds it up.",
 	}, tests: map[string][]string{
 		"readings":   {"TestAnAbandonedWriteUndoesNoCorrection", "TestAnAbandonedWriteBringsBackNoDeletedPoint"},
+		"exchanges":  {"TestADeclarationThatWasGivenUpUndoesNoLaterDelete"},
 		"attributes": {"TestALoadThatWasGivenUpUndoesNoDelete", "TestTheIndexHasEveryRowOfALoadThatDiesDuringADelete"},
 	}},
 }
