@@ -84,7 +84,7 @@ type Summary struct {
 	// Estimated is how many of the summary's meters have a figure that rests on a guess.
 	Estimated int64
 	// Covered, in a total or an increase, is the share of the bucket that readings span, from 0 to 1. For several
-	// meters it is the mean over those that have any of it. It is NaN until the cluster has reached version 6.
+	// meters it is the mean over those that have any of it.
 	Covered float64
 }
 
