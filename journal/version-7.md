@@ -22,7 +22,8 @@ The unchanged program of 4dd2912e wrote the new fixtures. The first try failed, 
 
 | run, on a shared machine | result |
 |---|---|
-| `meterlab check --faults upgrade` from 4dd2912e, seed 1: forward, back, forward, finish | No violation in 21,454 writes and 47,629 reads. |
+| `meterlab check --faults upgrade` from 4dd2912e to 2b0f21cc, seed 1: forward, back, forward, finish | No violation in 21,454 writes and 47,629 reads. |
+| The same at 9433f4fc, seed 2, on eight cores shared with six other clusters, at a load average near 300 | **Failed:** 1,955 owed calls went unserved, and nothing else was broken. The first came before any node was upgraded, so I infer a lack of CPU. It was not run again. |
 | Folders and backups that 4dd2912e makes of a model's points, with full stops after clean stops and after a crash | Whole. |
 | A delete of a meter through 0.7.0, beside nodes of 0.6.0 | It succeeds. |
 | By hand: one node of 0.7.0 beside 0.5.0 and 0.6.0 at version 5 | It waits, and its folder goes back to 0.5.0. After a full stop the exchange still holds, and two nodes go back to 0.6.0 before `finish`. |

@@ -37,8 +37,6 @@ type footprint struct {
 
 var wholeFootprint = footprint{spans: keys.Spans{allPoints}}
 
-func (r *run) canPin() bool { return r.pins == nil }
-
 // pin has all later reads of some keys, and of no other points, go by pins. find may name more keys once they have been taken. It returns the footprint that they have.
 func (r *run) pin(within keys.Selection, partial bool, find func() footprint) (footprint, error) {
 	order := pin.Order{Spans: find().spans, From: within.From, To: within.To}

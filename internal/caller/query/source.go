@@ -259,7 +259,7 @@ func (s *source) mayReadAgain(err error) bool {
 	case !isSuspect(err) || !s.mayStartOver():
 		s.stop(err)
 		return false
-	case s.run.canPin():
+	case s.run.pins == nil:
 		if err := s.pin(); err != nil {
 			s.stop(nil)
 			s.lackAll(err)
@@ -270,7 +270,9 @@ func (s *source) mayReadAgain(err error) bool {
 	return true
 }
 
-func (s *source) mayStartOver() bool { return !s.streaming && (s.reads < maxReads || s.run.canPin()) }
+func (s *source) mayStartOver() bool {
+	return !s.streaming && (s.reads < maxReads || s.run.pins == nil)
+}
 
 func (s *source) next() bool {
 	s.current = nil
@@ -321,7 +323,7 @@ func (s *source) copy() (run piece, bytes int) {
 
 // mayStream ends the read instead, while that can still be made again, if it would be safer from pins.
 func (s *source) mayStream() bool {
-	if s.rows == nil || !s.mayBeSuspect() || !s.run.canPin() {
+	if s.rows == nil || !s.mayBeSuspect() {
 		return true
 	}
 	s.rows.Fail(errSuspect)
