@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -41,6 +42,23 @@ var autumn = time.Date(2025, 10, 26, 0, 0, 0, 0, time.UTC)
 // live has reported from three hours before now until this moment.
 func live(now time.Time) fleet {
 	return fleet{"live", 0, 20, now.Add(-3 * time.Hour), time.Now(), time.Minute}
+}
+
+// keepLive sends the live fleet's readings as they fall due. Left without them, its figures would rightly be marked as estimates.
+func keepLive(t *testing.T, c *client.Client, now time.Time) {
+	var sender sync.WaitGroup
+	t.Cleanup(sender.Wait)
+	sender.Go(func() {
+		for sent := now; t.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
+			f := live(now)
+			due := slices.DeleteFunc(f.readings(), func(p client.Point) bool { return p.Time < sent.UnixNano() })
+			if err := c.Write(t.Context(), due); err != nil && t.Context().Err() == nil {
+				t.Error(err)
+				return
+			}
+			sent = f.to
+		}
+	})
 }
 
 func loadViews(t *testing.T, c *client.Client, now time.Time) {
@@ -94,6 +112,7 @@ func TestBrowserShowsWhatWasAsked(t *testing.T) {
 	s := startSecured(t)
 	now := time.Now()
 	loadViews(t, s.client, now)
+	keepLive(t, s.client, now)
 	b := s.openConsole(t, chromium)
 	b.evaluate(`void (uPlot = new Proxy(uPlot, {construct: (plot, given) => (window.drawn = given[1], new plot(...given))}))`)
 	// visit starts from an empty page, so that nothing seen is left from the view before.
@@ -213,7 +232,6 @@ func TestBrowserShowsWhatWasAsked(t *testing.T) {
 	})
 
 	b.run("a steady load is flat to both ends", func(b tab) {
-		must(b.t, s.client.Write(t.Context(), live(now).readings()))
 		stopped := []string{
 			"feeder=stopped&last=7d", "feeder=slow&from=2025-03-03T20:30&to=2025-03-03T22:00&tz=UTC",
 			"feeder=slow&from=2025-03-01&to=2025-03-20&tz=UTC", "feeder=slow&from=2025-03-03&to=2025-03-04&tz=UTC",
