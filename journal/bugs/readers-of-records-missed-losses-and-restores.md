@@ -19,7 +19,7 @@ A restore that brings records of one kind holds a **sign**: a few keys at the st
 - A setting that a restore sets and clears: it would need its own way to be withdrawn, taken over and given up.
 - Holding the records' own keys: every increase reads those, so a restore of one feeder would have marked all others' figures.
 
-**Tests.** `TestNoReaderOfRecordsIsWholeUntilARestoreHasBroughtThem` and `TestNoReaderOfRecordsIsWholeAfterALossUntilAnAdminConfirms` ask twelve readers. Both fail on 0.6.0. `TestARestoreThatBringsNoRecordsLeavesTheirListingsWhole` holds the other side.
+**Tests.** `TestNoReaderOfRecordsIsWholeUntilARestoreHasBroughtThem` and `TestNoReaderOfRecordsIsWholeAfterALossUntilAnAdminConfirms` ask twelve readers. They were not run against 0.6.0. `TestARestoreThatBringsNoRecordsLeavesTheirListingsWhole` holds the other side.
 
 **Cost.** One more small read for each such answer, which now needs the directory's first range. A listing of exchanges also needs the declarations. While a restore of one feeder brings records, those of all feeders are in doubt.
 A restore that release 0.6.0 has begun holds no sign until this one runs it again.
