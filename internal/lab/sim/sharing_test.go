@@ -31,11 +31,11 @@ func TestSharedScansHaveEachReadingOnceThroughMovesAndCrashes(t *testing.T) {
 			others = append(others, j.point("", meter, 0).Meter)
 		}
 		a, meter := &analyst{w: w, client: w.newClient()}, switched
-		// Each meter has this figure. A load's last reading holds for two and a half minutes.
+		// Each meter has this figure. A load's last reading holds for one minute, as no other follows.
 		for _, each := range []struct {
 			source plan.Source
 			want   float64
-		}{{plan.Summaries, 510}, {plan.Loads, (406 + 2.5*104) / 60}, {plan.Increases, registerReadings - 1}} {
+		}{{plan.Summaries, 510}, {plan.Loads, (406 + 104) / 60.0}, {plan.Increases, registerReadings - 1}} {
 			for _, listed := range []bool{true, false} {
 				for calls, more := 0, true; more; calls += 1 + calls/4 {
 					meter++
