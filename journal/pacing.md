@@ -58,6 +58,15 @@ Waves take what they are allowed, which is now half of the cores. The target of 
 
 The worst run of each row is the new build's. In that run the host kept the machine waiting longest.
 
+**Beside 0.5.0,** in three more runs in turn, of which the last two had a noisy host. The ten nodes had 119 to 122 ranges, and 132 to 156 under 0.5.0, which counts against it.
+
+| | 0.5.0 | now |
+|---|---|---|
+| Six nodes at 80 a second: median, ms | 14, 35, 26 | 17, 51, 39 |
+| Their cores | 4.5, 5.3, 5.3 | 3.8, 4.1, 4.3 |
+| Ten nodes on two cores: saved of 4,000 | 3,213, 3,463, 1,164 | 3,991, 4,000, 796 |
+| Saved of 9,000 | 4,171, 4,650, 1,291 | 5,023, 3,150, 1,031 |
+
 ## Slack
 
 `experiments/gathering/fleet` modelled 1,000 servers at 800 batches a second, of which a gatherer, a courier and five others die. Cells are batches a second in the next 5 s, in one run each.

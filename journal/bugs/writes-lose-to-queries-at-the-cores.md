@@ -11,4 +11,12 @@
 **Test.** `TestWritesGoFirstAndLeaveReadsAShare`.
 
 **Runs.** With 64 shares and the other fixes no batch was sent again, at a median of 0.2 to 0.6 s. Writes alone took 92% of the nodes' two cores there, so 23 to 51% of the queries failed.
-With the same shares, while fills were still raced, 13% were sent again.
+With the same shares, while fills were still raced, 13% were sent again. In a third run, while other work shared the cores, 23% were.
+
+`meterlab overload flood --phase 12s --days 3 --times 2,5 --beside 20` ran once for each build, on a busy machine, and each missed four targets. No answer was wrong, and no other write failed.
+
+| a second, through the Go client | 0.6.0 | now |
+|---|---|---|
+| At twice capacity: reads; writes | 1,091; 805 | 744; 835 |
+| At five times | 287; 659 | 369; 719 |
+| Normal again at half, after each | In 5 s; not in 6 | Not in 6 s, after either |
