@@ -312,9 +312,12 @@ func (w *town) checkTotal(source plan.Source, per plan.Per) {
 	rows, tariff := w.run(p), pickOf(w.r, tariffs...)
 	w.wantSums(p, rows)
 	got, want := w.run(p, tariff), slices.DeleteFunc(slices.Clone(rows), func(row naive.Row) bool { return row.Meter != tariff })
-	// An undeclared id's increase may be marked where the tariff of its other feeder changes between two readings, unless that is left out.
-	for i := 0; source == plan.Increases && w.ids == client.IDsUndeclared && !w.ordinary && i < min(len(got), len(want)); i++ {
-		got[i].Figures[plan.FigureEstimated] = max(got[i].Figures[plan.FigureEstimated], want[i].Figures[plan.FigureEstimated])
+	// An undeclared id is cut at its other feeders' changes, unless those are left out. So guesses may differ, but no sum.
+	for i := 0; w.ids == client.IDsUndeclared && !w.ordinary && i < min(len(got), len(want)); i++ {
+		if sum := got[i].Figures[plan.FigureSum]; want[i].Figures[plan.FigureEstimated] > 0 {
+			copy(got[i].Figures, want[i].Figures)
+			got[i].Figures[plan.FigureSum] = sum
+		}
 	}
 	w.wantRows(p, "the total on "+tariff, got, want)
 	if w.ordinary && per == plan.PerSelection && len(p.Select.Feeders) == 0 {

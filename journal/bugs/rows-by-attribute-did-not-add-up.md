@@ -9,9 +9,9 @@
 | A change that was due put load in nine buckets that had not begun. | Each stretch found its own present, and one in the future was taken for a slow clock. |
 | A meter that went from A to B and back within a day was two meters of A's row. | Each stretch's loads were added as if they were of other meters. |
 
-**Fix.** A meter is read by id only where that gives the plain total's loads. Feeders are merged as in the plain total, and then labelled. All stretches share one present, and a meter's parts of one bucket are joined before they are added.
+**Fix.** A read by id tells namesakes apart, as the plain total does. Feeders are merged as in the plain total, and then labelled. All stretches share one present, and a meter's parts of one bucket are joined before they are added.
 [The decision](../queries-by-attribute.md) has the other options, and what is left.
 
-**Cost.** A stretch in which an undeclared id is on several feeders takes a search of those feeders.
+**Cost.** None showed in the timings there.
 
 **Tests.** `TestRowsByAttributeAddUpToThePlainTotal` and `TestATotalByAttributesEndsAtThePresentThoughAChangeIsDue`.

@@ -142,6 +142,7 @@ func (x *attributed) startAs(plain *Answer, host Host) *Answer {
 	if err != nil {
 		return Failed(err)
 	}
+	request.Namesakes = !x.namesMeters()
 	plain.run, plain.began = run{host: host, ctx: x.answer.run.ctx, outages: x.outages, whole: &x.answer.source.request}, host.Now()
 	plain.begin(request, &x.facts)
 	return plain

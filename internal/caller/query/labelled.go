@@ -98,17 +98,15 @@ func (l *labelling) planEach(meters []located) (err error) {
 	return cmp.Or(err, l.putOffAll(meters))
 }
 
-// canReadByID reports whether a read of the meter's id gives the loads that the plain answer has of it.
-// Such a read joins the id's feeders, and takes readings at one time for copies.
+// canReadByID reports whether a read of the meter's id, which joins its feeders, gives the loads that the plain answer has of it.
 func (x *attributed) canReadByID(m *located) bool {
-	switch ids := x.facts.IDs; {
+	switch {
 	case x.namesMeters():
 		return true
 	case x.plan.Per == plan.PerFeeder || m.isDivided():
 		return false
-	default:
-		return len(m.feeders) == 1 || ids == declared.IDsPerFeeder || ids == declared.IDsUnique && x.plan.Per == plan.PerSelection
 	}
+	return x.plan.Per == plan.PerSelection || len(m.feeders) == 1 || x.facts.IDs == declared.IDsPerFeeder
 }
 
 func (l *labelling) putOffAll(meters []located) (err error) {

@@ -41,7 +41,7 @@ type totals struct {
 
 func newTotals(q *read.Query, request *read.Request) *totals {
 	t := &totals{query: q, request: request, spec: q.Spec(), state: waiting}
-	t.integrator, t.lanes = digest.NewIntegrator(t.spec), lanes.New(t.spec, t.ofSeries(), q.FollowsMeters())
+	t.integrator, t.lanes = digest.NewIntegrator(t.spec), lanes.New(t.spec, t.ofSeries(), q.FollowsMeters() && !request.Namesakes)
 	t.lanes.Interrupted = request.Interrupted
 	q.OnGiven(t.lanes.NoteGiven)
 	return t

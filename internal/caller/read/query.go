@@ -85,6 +85,8 @@ type Request struct {
 	PresentInDoubt bool
 	// Summand says that a total's loads are to be added to others, and only then finished.
 	Summand bool
+	// Namesakes has a total of Meters tell apart those that share an id, as one of feeders does. Otherwise an id has one reading at a time.
+	Namesakes bool
 	// Known, if set, spares a total of spans the listing of their meters.
 	Known *Known
 	// Newcomer, if set, reports whether a meter came to a feeder, or to any for a read by meter, after the query began. A total leaves it out.
