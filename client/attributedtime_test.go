@@ -8,8 +8,11 @@ import (
 	"time"
 
 	"meterline/client"
+	"meterline/internal/caller/read"
 	"meterline/internal/caller/route/routetest"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/attribute"
+	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
 	"meterline/internal/wire/protocol"
@@ -77,14 +80,25 @@ func TestAPartialAnswerByAttributesWaitsOnceForARange(t *testing.T) {
 	}
 }
 
-// Both feeders have had the meter, with other dates. Its readings go from one to the other before each scan in turn.
 func TestATotalByAttributesCountsOnceWhatIsRefiledBetweenItsStretches(t *testing.T) {
+	must(t, refileDuringTotals(t, 0))
+}
+
+func TestKnownBugATotalByAttributesCountsTwiceWhatAnIDOnManyFeedersHasRefiled(t *testing.T) {
+	knownbug.Shows(t, refileDuringTotals(t, read.MaxOtherFeeders))
+}
+
+// Two feeders have had the meter, with other dates, and some more had it long ago. Its readings go from one to the other before each scan in turn.
+func refileDuringTotals(t *testing.T, formerFeeders int) (wrong error) {
 	for _, feeders := range [][2]string{{"1", "2"}, {"2", "1"}} {
-		for before, refiled := 0, true; refiled; before++ {
+		for before, refiled := 0, true; refiled && wrong == nil; before++ {
 			synctest.Test(t, func(t *testing.T) {
 				f, db := startOnVirtualTime(t, 5)
 				file := func(feeder string, first, slots int) {
 					f.loadEvery(keys.Series{Feeder: feeder, Meter: "7", Channel: "kwh"}, slotTime(first), townSlot, slots, func(i int) float64 { return float64(1000 + first + i) })
+				}
+				for feeder := range formerFeeders {
+					file(fmt.Sprint(3+feeder), -900+feeder, 1)
 				}
 				file(feeders[0], 0, 100)
 				file(feeders[1], 100, 100)
@@ -93,7 +107,10 @@ func TestATotalByAttributesCountsOnceWhatIsRefiledBetweenItsStretches(t *testing
 				}}
 				w.loadRows()
 				scans := 0
-				stop := f.beforeScans(func(*protocol.ScanRequest) {
+				stop := f.beforeScans(func(scan *protocol.ScanRequest) {
+					if formerFeeders > 0 && digest.KindOf(scan.Digest) != digest.Meters {
+						return // they are too many to try, and each sweep begins with a listing
+					}
 					if scans++; scans == before+1 {
 						file(feeders[1], 40, 60)
 						f.Remove(func(row routetest.Row) bool { return row.Feeder == feeders[0] && row.Time >= slotTime(40) })
@@ -102,10 +119,12 @@ func TestATotalByAttributesCountsOnceWhatIsRefiledBetweenItsStretches(t *testing
 				p := plan.Plan{Select: plan.Select{All: true, From: slotTime(8), To: slotTime(108)}, Source: plan.Increases, Bucket: plan.Bucket{Every: oneDay}, By: []string{"tariff"}}
 				used, err := usedIn(db.Run(t.Context(), &p))
 				stop()
-				if refiled = scans > before; err != nil || used != 100 {
-					t.Errorf("with a refiling from %s after %d scans it has %v: %v", feeders[0], before, used, err)
+				must(t, err)
+				if refiled = scans > before; used != 100 {
+					wrong = fmt.Errorf("with a refiling from %s after %d scans it has %v", feeders[0], before, used)
 				}
 			})
 		}
 	}
+	return wrong
 }
