@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -58,7 +59,12 @@ func TestKeepersAreSentPicksAndBands(t *testing.T) {
 	f.loadEvery(keys.Series{Feeder: "1", Meter: "1", Channel: "kw"}, planDay, time.Hour, 4, func(i int) float64 { return float64(i) })
 	var sent atomic.Bool
 	f.beforeScans(func(scan *protocol.ScanRequest) {
-		sent.CompareAndSwap(false, digest.KindOf(scan.Digest) == digest.Stepped)
+		if steps := new(plan.Steps); digest.KindOf(scan.Digest) == digest.Stepped {
+			_, err := steps.UnmarshalMsg(scan.Digest.Steps.Plan)
+			sent.CompareAndSwap(false, err == nil && slices.ContainsFunc(steps.Groups, func(g plan.Grouping) bool {
+				return !g.Bands.IsZero() || slices.ContainsFunc(g.Measures, func(m plan.Measure) bool { return m.Op == plan.Last })
+			}))
+		}
 	})
 	for _, g := range []plan.Group{
 		{Measures: []plan.Measure{{Op: plan.Last}}},

@@ -664,3 +664,45 @@ A model that wrote none of these changes read each. None is looser on a reading 
 | Exchanges' verdicts, the definition of a pace, and the estimator's checksums | They follow rules that the changelog names, and are still exact. |
 | The checker of bills | With undeclared ids, a feeder's row may follow that feeder's own last exchange, as the manual says. Three doctored cases show that an earlier one, or unique ids, still fail. |
 | The benchmark's live totals | A meter that leaves a feeder now holds there for 2.5 intervals, as the manual says. One meter on real nodes gave that figure, with e91e0900 too. The tolerance is the same. |
+
+## Since 4dd2912e
+
+A model that wrote none of these changes read each, up to d3825391. None is looser on a reading or a sum. Those not named followed a new name, signature, message or version, or gained cases.
+
+### Weaker, and restored
+
+| test | why | now |
+|---|---|---|
+| `TestKeepersAreSentPicksAndBands` | Any step that reached a keeper passed. | The step must hold the pick or the bands. |
+| `TestDigestsInChaos` | Every random total that is held to a model had moved to the hold of version 7. Version 6 serves until an upgrade is finished. | Two requests in five have the earlier hold. |
+| `TestNoMoreNodesBeginToLeaveThanCanFinish` | **Its limit was raised after another seed failed,** from 30 s to 45, for a wait of 20 s on a slow clock. | The slowest clock adds 5 s, so it is 35. All of 100 seeds pass. |
+
+### Weaker, and left so
+
+| test | why |
+|---|---|
+| `TestWritesCatchUpWithinFiveSecondsOfSevenDeaths` | It passed by its seed, and is now a known bug. That is honest, but any shortfall shows it, so nothing would notice if catching up got much worse. |
+| `TestRowsByAttributeAddUpToThePlainTotal`, which is new | **Its excuse was widened after a seed failed.** With undeclared ids, where a row of `by` is marked, the same row with `where` need only have its sum. It may be unmarked and have another count or maximum, in loads too. |
+| Two stories of a delete's consent | They now have true clocks and a settled range. Nothing times a consent on a leader whose clock is fast. |
+| `TestOnlyTheSendersOfContendedKeysComeAgain` | It tries ten times for offers to share a wave. The first such wave is judged as before. |
+| The planted bugs of a floor past a split, and of recovering a right half | Stories catch them, and nothing shows that a storm would. Their stories are surer. |
+| Joining storms, and the analyst's plans | A fifth of the faults or more, and of the plans, are now of one aimed kind. The seeds are as many, so the other kinds are drawn less. |
+| `TestPicksSquaresAndBandsFollowTheirTwinsThroughFaults` | None of its seeds runs before an upgrade. No step differs between versions 6 and 7. |
+
+### As strict
+
+| test | why |
+|---|---|
+| The hold in models, checkers and literal figures | They follow the manual's new rule, and are still exact. `meterlab check` allows either hold only in a read beside an upgrade's finish, and has doctored cases for both sides. |
+| The benchmark's live totals | An unmarked row must count a leaving meter on one feeder at a time, which is stricter. Only a marked row may hold it longer. The tolerance is the same. |
+| Tests of answers with no pins, of exchanges at version 5, and of what waited for version 6 | They went with that service. Folders of version 5 still open, in the simulator and from archives. Two that required an error now require the right rows. |
+| Increases during a restore | A short answer was required, and is now forbidden. The case that was lost since cc2dfc6f is back. |
+| Which exchanges a delete takes | The old tests required a bug. The books now demand more, and allow doubt only where they did before. |
+| Backups after an accepted loss | They exit with 3, as the manual now says. What is restored is judged as before. |
+| `awaitStatus`, a census after a restart, and keepers that lag | Only their set-ups changed. |
+| Waves | The same bound for a write on idle cores, and a tighter one on full cores. `TestFewQueriesGiveUpOnTheirCopies` went with its code, and no query may now give up. |
+| The console's live feeder | It keeps reporting, since an overdue reading is now marked. The assertions are the same. |
+| The simulator's streams | Every seed plays anew. No chance or limit changed with them. |
+| Files of attributes and exchanges | Two inputs have become valid, and a row may be longer. Each refusal has another input. |
+| The known bugs of a hand-over, lost datagrams, a pull's mark, purged channels and a fall | They are ordinary tests with the same assertions or more. |
+| The known bug of long false zeros | Its successor requires the mark, and the same figure only once the valid values are declared. The manual promises no more. |

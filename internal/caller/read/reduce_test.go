@@ -115,6 +115,9 @@ func runDigestChaos(t *testing.T, seed uint64) {
 		}
 		request.Digest = spec([]digest.Kind{1, 1, 2, 2, 2, 3, 4, 5}[c.Rand.IntN(8)], 1+c.Rand.Int64N(5))
 		request.Digest.Window.From, request.Digest.Window.To, request.ManyFeeders = request.From, request.To, true
+		if request.Digest.Buckets.Seconds%2 == 0 { // as at version 6, which serves until an upgrade is finished
+			request.Digest.Lapses = new(digest.Spec).Lapses
+		}
 		if len(request.Meters) == 0 && c.Rand.IntN(3) == 0 {
 			request.Spans, request.ManyFeeders = []keys.Span{keys.Feeders(inside.Feeder, inside.Feeder)}, false
 		}

@@ -15,7 +15,8 @@ func TestNoMoreNodesBeginToLeaveThanCanFinish(t *testing.T) {
 		for _, m := range askers {
 			w.after(w.upTo(time.Second), func() { m.leaving = true })
 		}
-		w.runFor(45 * time.Second) // one that has had no seat waits 20 s by its own clock, which may be slow
+		// One that has had no seat waits 20 s by its own clock, which may be slow.
+		w.runFor(10*time.Second + time.Duration(float64(20*time.Second)/slowestRate))
 		stayed := slices.DeleteFunc(slices.Clone(askers), func(m *machine) bool { return m.gone })
 		if len(stayed) != 2 || slices.ContainsFunc(stayed, func(m *machine) bool { return m.node.Machine().Leaving }) {
 			w.failf("of four that would leave seven, %v are still there, and none should be handing over", stayed)
