@@ -6,7 +6,7 @@
 
 **Cause.** Nodes read the list past the loss's mark, and went by what was left.
 
-**Fix.** Mending the settings puts `(lost)` into the list, as it does for the retention. While it is there, or the settings are marked, a write with a line that has further tags fails with 503, so its sender keeps it.
+**Fix.** Mending the settings puts the list in doubt, [at first by a word in it](lost-tags-stored-as-a-tag.md). While that lasts, or the settings are marked, a write with a line that has further tags fails with 503, so its sender keeps it.
 A new list or a confirmation ends that. Declaring tags passes over a loss's marks, but not a restore's.
 
 Trusting the list that some node remembers would spare most outages. But the nodes that missed a change are just those that survive its loss.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -134,7 +133,7 @@ func confirmDeclarationsCommand() *cobra.Command {
 // warnOfLostDeclarations is silent if they cannot be read, since a listing of them says it too.
 func warnOfLostDeclarations(ctx context.Context, out io.Writer, c *client.Client) {
 	if all, err := c.Declarations(ctx); err == nil && all.Unsure {
-		if sayf(out, "%s", lostDeclarations); slices.Contains(all.IgnoredTags, declared.LostTags) {
+		if sayf(out, "%s", lostDeclarations); all.TagsLost {
 			sayf(out, "%s", declared.ErrLostTags)
 		}
 	}

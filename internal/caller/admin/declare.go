@@ -133,8 +133,8 @@ func (c *Client) entryAfter(read setting.State, change declared.Change) (string,
 }
 
 // doubtDeclarations records that an accepted loss may have taken some.
-func (c *Client) doubtDeclarations(ctx context.Context) error {
-	value, err := c.entryAfter(setting.State{}, declared.Change{Unsure: new(true)})
+func (c *Client) doubtDeclarations(ctx context.Context, doubt declared.Change) error {
+	value, err := c.entryAfter(setting.State{}, doubt)
 	if err != nil {
 		return err
 	}
@@ -201,5 +201,6 @@ func (b *chosen) savedDeclarations() (saved declared.Facts, err error) {
 	if value, held := b.manifest.Settings[remote.DeclarationsSetting]; held {
 		err = json.Unmarshal([]byte(value), &saved)
 	}
+	saved.TagsLost = saved.Unsure // a backup does not say which range was lost
 	return saved, err
 }

@@ -9,6 +9,7 @@ import (
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/remote"
 	"meterline/internal/cluster/setting"
+	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
@@ -37,7 +38,7 @@ func (c *Client) doubtMeterRecords(ctx context.Context, marks []protocol.Loss) e
 	if len(marks) == 0 {
 		return nil
 	}
-	if err := c.doubtDeclarations(ctx); err != nil {
+	if err := c.doubtDeclarations(ctx, declared.Change{Unsure: new(true)}); err != nil {
 		return err
 	}
 	return c.lift(ctx, marks, true)
@@ -78,10 +79,8 @@ func (c *Client) mendSettings(ctx context.Context, marks []protocol.Loss, earlie
 			}
 		}
 	}
-	if err := c.doubtDeclarations(ctx); err != nil {
-		return err
-	}
-	if err := c.doubtTags(ctx); err != nil {
+	// A line that was saved by an earlier list of ignored tags would split its series for good.
+	if err := c.doubtDeclarations(ctx, declared.Change{Unsure: new(true), Backup: declared.LostTags}); err != nil {
 		return err
 	}
 	retention, err := c.retention(ctx, func(ctx context.Context, _ setting.Log) (setting.State, error) {

@@ -134,6 +134,8 @@ type restore struct {
 	// ids is what is declared, or will be once it has given the backup's declarations.
 	ids  declared.IDs
 	owes owedRules
+	// opened says that an earlier run may have begun to write.
+	opened bool
 	// marksAll says that ids are unique or that it restores readings with no feeder, which concerns every feeder.
 	marksAll bool
 	// expiring is set if the restore is to set a retention, and holds the points which that would remove.
@@ -312,7 +314,6 @@ func (r *restore) prepare(ctx context.Context) (report BackupReport, loaded bool
 	}
 	r.order.Holds = r.holds(extents)
 	var untouched keys.Spans
-	opened := false
 	for _, m := range marks {
 		switch {
 		case m.Run != r.order.Run || leftOver(m):
@@ -321,15 +322,15 @@ func (r *restore) prepare(ctx context.Context) (report BackupReport, loaded bool
 		case m.Phase == restoring.Claimed:
 			untouched = append(untouched, restoring.Marks{m}.Spans()...)
 		default:
-			opened = true
+			r.opened = true
 		}
 	}
 	if !r.options.Overwrite {
 		err = r.requireHeldEmpty(ctx, r.order.Holds, untouched.Disjoint())
-	} else if !opened { // what has come outside its holds since then is later, and stands
+	} else if !r.opened { // what has come outside its holds since then is later, and stands
 		err = r.requireCorrectable(ctx)
 	}
-	if err == nil && !opened {
+	if err == nil && !r.opened {
 		err = r.requireOneValue(ctx)
 	}
 	var feeders map[string][]string
@@ -339,7 +340,7 @@ func (r *restore) prepare(ctx context.Context) (report BackupReport, loaded bool
 	if err == nil {
 		err = r.admitAttributes(ctx, feeders)
 	}
-	if err == nil && !opened {
+	if err == nil && !r.opened {
 		err = r.reserveLoads(ctx)
 	}
 	return report, false, err
@@ -410,6 +411,9 @@ func (r *restore) load(ctx context.Context) (BackupReport, error) {
 	if err := r.noteIfPartial(ctx); err != nil {
 		return BackupReport{}, err
 	}
+	if err := r.passOnDoubt(ctx); err != nil {
+		return BackupReport{}, err
+	}
 	if _, err := r.step(ctx, restoring.Open); err != nil {
 		return BackupReport{}, err
 	}
@@ -423,9 +427,6 @@ func (r *restore) load(ctx context.Context) (BackupReport, error) {
 		}
 	}
 	r.task.Run, r.task.Holds = r.order.Run, written(r.order.Holds)
-	if err := r.doubtExchanges(ctx); err != nil {
-		return BackupReport{}, err
-	}
 	if err := r.bringExchanges(ctx, exchange.Restore.Own); err != nil {
 		return BackupReport{}, err
 	}

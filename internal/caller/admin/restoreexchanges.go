@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"meterline/internal/base/format"
+	"meterline/internal/caller/attributes"
 	"meterline/internal/caller/backup"
 	"meterline/internal/caller/exchange"
 	"meterline/internal/caller/remote"
@@ -58,15 +59,21 @@ func (r *restore) oldExchanges(ctx context.Context, own keys.Spans, ids declared
 	return exchange.Merged(lent, records), err
 }
 
-// doubtExchanges passes on a backup's doubt of its exchanges, which come with any restore, though its settings may not.
-func (r *restore) doubtExchanges(ctx context.Context) error {
+// passOnDoubt is for a backup that may lack exchanges or attributes, which come with any restore, or the settings that this one takes.
+// It comes before the marks are opened. So each restore leaves the doubt, and only its repeats let a confirmation stand.
+func (r *restore) passOnDoubt(ctx context.Context) error {
 	saved, err := r.savedDeclarations()
-	lost := slices.ContainsFunc(r.manifest.MeterParts(), func(part backup.Part) bool { return len(part.Lost) > 0 })
-	if err != nil || r.manifest.ByMeter.IsZero() || !saved.Unsure && !lost {
+	lost := r.manifest.MayLack(exchange.Space) || r.manifest.MayLack(attributes.Space)
+	if err != nil || r.manifest.ByMeter.IsZero() && !r.takesSettings() || !saved.Unsure && !lost {
 		return err
 	}
+	r.order.Follows = r.order.Run // so that no further claim revives a restore that has been given up
 	return r.changeSetting(ctx, r.client.remote.Setting(remote.DeclarationsSetting), func(read setting.State) (string, error) {
-		doubt, err := declared.Lacking(read.History, declared.Facts{Unsure: true}, string(r.manifest.ID))
+		var since []string
+		if r.opened {
+			since = read.History // release 0.6.0 opens its marks first
+		}
+		doubt, err := declared.Lacking(since, declared.Facts{Unsure: true}, string(r.manifest.ID))
 		if err != nil || len(doubt) == 0 {
 			return "", err
 		}

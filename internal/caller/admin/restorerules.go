@@ -48,12 +48,12 @@ func (r *restore) planRules(ctx context.Context, begun restoring.Marks) (err err
 	} else if err := facts.AdmitSaved(saved.Channels); err != nil && len(begun) == 0 {
 		return route.Invalid(err)
 	}
-	lacking, err := declared.Lacking(own.History, declared.Facts{IgnoredTags: saved.IgnoredTags, Channels: saved.Channels}, string(r.manifest.ID))
+	lacking, err := declared.Lacking(own.History, declared.Facts{IgnoredTags: saved.IgnoredTags, TagsLost: saved.TagsLost, Channels: saved.Channels}, string(r.manifest.ID))
 	if err != nil {
 		return err
 	}
 	for _, change := range lacking {
-		r.owes.tags, r.owes.channels = r.owes.tags || change.IgnoredTags != nil, r.owes.channels || change.Channel != nil
+		r.owes.tags, r.owes.channels = r.owes.tags || change.Channel == nil, r.owes.channels || change.Channel != nil
 	}
 	if _, has := r.manifest.Settings[bucketsSetting]; has {
 		own, err = r.bucketsSetting(ctx)
@@ -76,7 +76,7 @@ func (r *restore) giveRules(ctx context.Context) (restoring.Marks, error) {
 	r.order.Follows = r.order.Run // so that no further claim revives a restore that has been given up
 	saved, err := r.savedDeclarations()
 	if err == nil && (r.owes.ids || r.owes.tags || r.owes.channels || r.owes.pause) {
-		err = r.giveDeclarations(ctx, declared.Facts{IDs: r.ids, IgnoredTags: saved.IgnoredTags, Channels: saved.Channels})
+		err = r.giveDeclarations(ctx, declared.Facts{IDs: r.ids, IgnoredTags: saved.IgnoredTags, TagsLost: saved.TagsLost, Channels: saved.Channels})
 	}
 	var buckets setting.State
 	if err == nil && r.owes.buckets {

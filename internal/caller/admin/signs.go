@@ -2,12 +2,14 @@ package admin
 
 import (
 	"context"
+	"errors"
 
 	"meterline/internal/caller/attributes"
 	"meterline/internal/caller/backup"
 	"meterline/internal/caller/exchange"
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/remote"
+	"meterline/internal/caller/route"
 	"meterline/internal/cluster/restoring"
 	"meterline/internal/points/keys"
 )
@@ -19,8 +21,8 @@ func (r *restore) signs(extents []backup.Extent) (holds []restoring.Hold) {
 		from, to = extents[0].From, extents[0].To
 	}
 	for _, space := range []keys.Span{exchange.Space, attributes.Space} {
-		// Before version 6, exchanges lie among the points.
-		if space == exchange.Space && r.manifest.ByMeter.IsZero() || r.manifest.Has(space) {
+		// Before version 6, exchanges lie among the points. Records that prove damaged keep their sign, as their doubt comes only later.
+		if space == exchange.Space && r.manifest.ByMeter.IsZero() || r.manifest.Has(space) || r.manifest.MayLack(space) {
 			holds = append(holds, restoring.Hold{Span: restoring.Sign(space), From: from, To: to})
 			if space == exchange.Space && r.options.Overwrite {
 				holds = append(holds, restoring.Hold{Span: restoring.OverwriteSign, From: from, To: to})
@@ -45,6 +47,17 @@ func (c *Client) requireNoSign(ctx context.Context, sign keys.Span, act string) 
 	held, err := query.SignHeld(ctx, c.remote, sign)
 	if held {
 		return remote.Unavailable("a restore is unfinished, and may " + act + "; finish it first, or give it up with `meterline loss resent --all`")
+	}
+	return err
+}
+
+// requireNoUnsignedRestore comes before version 7, from which on a restore is known by its signs alone. One that release 0.6.0 began has none.
+func (c *Client) requireNoUnsignedRestore(ctx context.Context) error {
+	ctx, cancel := c.remote.Bounded(ctx)
+	defer cancel()
+	held, err := query.SignHeld(ctx, c.remote, restoring.OverwriteSign) // until then, any restore holds it
+	if held {
+		return route.Invalid(errors.New("a restore is unfinished; finish it first, or give it up with `meterline loss resent --all`"))
 	}
 	return err
 }

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"slices"
 
 	"meterline/internal/base/flow"
 	"meterline/internal/points/declared"
@@ -71,8 +70,11 @@ func (c *Client) doubts(ctx context.Context) (warnings []string) {
 		warnings = append(warnings, "an accepted loss may have taken declarations, exchanges or attributes, so figures are estimated, and backups and answers with attributes are partial; "+
 			"give those that are missing, and then run `meterline declare confirm`")
 	}
-	if slices.Contains(facts.IgnoredTags, declared.LostTags) {
+	if facts.TagsLost {
 		warnings = append(warnings, declared.ErrLostTags.Error())
+	}
+	if retention, _ := c.RetentionInForce(ctx); retention.Lost {
+		warnings = append(warnings, "an accepted loss may have taken the retention, so no point expires and backups are partial; set it again with `meterline retention`")
 	}
 	return warnings
 }

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -49,22 +48,9 @@ func (c *Client) IgnoredTagsInForce(ctx context.Context) ([]string, error) {
 	facts, err := c.remote.DeclarationsBy(ctx, setting.Get)
 	if errors.Is(err, remote.ErrSettingsMarked) {
 		facts, err = c.markedDeclarations(ctx)
-		return append(facts.IgnoredTags, declared.LostTags), err
+		facts.TagsLost = true
 	}
-	return facts.IgnoredTags, err
-}
-
-// doubtTags records that an accepted loss may have taken the last list. A line that was saved by an earlier one would split its series for good.
-func (c *Client) doubtTags(ctx context.Context) error {
-	log := c.remote.MarkedSetting(remote.DeclarationsSetting)
-	return setting.Change(ctx, log, func(read setting.State) error {
-		facts, err := declared.Fold(read.History)
-		if err != nil {
-			return err
-		}
-		value, _ := json.Marshal(declared.Ignoring(append(facts.IgnoredTags, declared.LostTags))) // cannot fail: it is only text
-		return setting.Replace(ctx, log, read, string(value))
-	})
+	return facts.TagsInForce(), err
 }
 
 // requireIgnorable takes the state before the change.

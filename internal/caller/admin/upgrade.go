@@ -128,7 +128,7 @@ func someOf(names []string) string {
 }
 
 // FinishUpgrade raises the cluster's version to the latest that its nodes speak. There is no way back: earlier programs are refused from then on.
-// It fails with ErrInvalid, and changes nothing, while one of those runs. Nodes that are switched off do not count. It returns once every
+// It fails with ErrInvalid, and changes nothing, while one of those runs, or a restore is unfinished at version 6. Nodes that are switched off do not count. It returns once every
 // node that answers has stored the version, their ranges have logged it, and exchanges are under their meters. After any other error, call it again. It needs the admin right.
 func (c *Client) FinishUpgrade(ctx context.Context, options FinishOptions) (Upgrade, error) {
 	// A node that has just been stopped is still reported by its peers.
@@ -138,7 +138,10 @@ func (c *Client) FinishUpgrade(ctx context.Context, options FinishOptions) (Upgr
 		switch {
 		case err != nil:
 		case u.Version < u.Next:
-			if err = u.checkReady(options); err == nil {
+			if err = u.checkReady(options); err == nil && u.Version < int(format.V7{}.Version()) {
+				err = c.requireNoUnsignedRestore(ctx)
+			}
+			if err == nil {
 				told, err = true, c.raiseVersion(ctx, nodes, u.Next)
 			} else if len(u.OlderNodes) > 0 && !nodes.answered()[u.OlderNodes[0]] && asked.Before(heardUntil) {
 				err = errors.New("peers still hear from " + u.OlderNodes[0])

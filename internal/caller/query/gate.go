@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"meterline/internal/base/format"
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/scan"
 	"meterline/internal/cluster/restoring"
@@ -28,7 +29,7 @@ type gate struct {
 	gaps     []scan.Gap
 }
 
-// SignHeld reports whether an unfinished restore holds one of the signs of package restoring. It asks one range.
+// SignHeld reports whether an unfinished restore holds one of the signs of package restoring. From version 7 on, it asks one range.
 func SignHeld(ctx context.Context, host Host, sign keys.Span) (bool, error) {
 	held, unread, err := (&run{host: host, ctx: ctx}).readSign(sign)
 	if err == nil && unread != nil {
@@ -37,8 +38,23 @@ func SignHeld(ctx context.Context, host Host, sign keys.Span) (bool, error) {
 	return held, err
 }
 
+// readSign takes any mark in the directory for every sign before version 7, since a restore by release 0.6.0 holds none.
 func (r *run) readSign(sign keys.Span) (held bool, unread *scan.Gap, err error) {
-	rows := r.readWhatIsLeft(read.Request{Spans: []keys.Span{sign}, From: keys.MinTime, To: keys.MaxTime})
+	held, unread, err = r.readMarks(sign, keys.MinTime, keys.MaxTime) // the reply also tells the version
+	if format.Require(r.host.Router(), format.V7{}.Version()) == nil {
+		return held, unread, err
+	}
+	// The directory's entries have time 0, so these reads give none.
+	for _, times := range [...][2]int64{{1, keys.MaxTime}, {keys.MinTime, 0}} {
+		if !held && unread == nil && err == nil {
+			held, unread, err = r.readMarks(keys.Space(keys.SpaceDirectory), times[0], times[1])
+		}
+	}
+	return held, unread, err
+}
+
+func (r *run) readMarks(span keys.Span, from, to int64) (held bool, unread *scan.Gap, err error) {
+	rows := r.readWhatIsLeft(read.Request{Spans: []keys.Span{span}, From: from, To: to})
 	_ = rows.Drain() // its error and its gaps are taken apart
 	gaps, err := rows.Outcome()
 	for _, gap := range gaps {

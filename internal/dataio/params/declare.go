@@ -120,7 +120,7 @@ type Declarations struct {
 
 // DeclarationsText writes each value as it would be typed.
 func DeclarationsText(d client.Declarations) Declarations {
-	text := Declarations{IDs: d.IDs, Channels: make([]Channel, len(d.Channels)), IgnoredTags: d.IgnoredTags, Lost: d.Unsure}
+	text := Declarations{IDs: d.IDs, Channels: make([]Channel, len(d.Channels)), IgnoredTags: d.TagsInForce(), Lost: d.Unsure}
 	for i, c := range d.Channels {
 		text.Channels[i] = channelText(c)
 	}

@@ -63,20 +63,23 @@ type Facts struct {
 	Unread bool `json:"-"`
 	// Denial is set if the reader has no right to them.
 	Denial error `json:"-"`
+	// TagsLost says that an accepted loss may have taken a later list of ignored tags. A new list ends that, as does a confirmation.
+	TagsLost bool `json:"-"`
 	// ExchangesMoved says that all are known to be stored under their meters, and none beside its readings.
 	ExchangesMoved bool `json:"-"`
 	// Version rises with every change.
 	Version int64 `json:"-"`
 }
 
-// Change is one entry in the log of declarations. Just one of IDs, Channel, IgnoredTags and Unsure is set.
+// Change is one entry in the log of declarations. At most one of IDs, Channel, IgnoredTags and Unsure is set.
 type Change struct {
 	IDs *IDs `json:"ids,omitempty"`
 	// Channel replaces the declaration that has its name and meters. With no kind, it withdraws that.
 	Channel     *Channel  `json:"channel,omitempty"`
 	IgnoredTags *[]string `json:"ignored_tags,omitzero" since:"6"`
 	Unsure      *bool     `json:"unsure,omitempty"`
-	// Backup is the id of the backup whose doubt a restore passes on. It bears on no fact, so any program may ignore it.
+	// Backup is the id of the backup whose doubt a restore passes on. Or it is LostTags, and puts the ignored tags in doubt.
+	// Release 0.6.0 must be able to read, back up and restore all that is stored, and this is the one field that it passes over.
 	Backup string `json:"backup,omitempty"`
 }
 
@@ -113,11 +116,9 @@ func (f *Facts) apply(c Change) {
 	case c.IDs != nil:
 		f.IDs = *c.IDs
 	case c.IgnoredTags != nil:
-		f.IgnoredTags = *c.IgnoredTags
+		f.IgnoredTags, f.TagsLost = *c.IgnoredTags, false
 	case c.Unsure != nil:
-		if f.Unsure = *c.Unsure; !f.Unsure {
-			f.IgnoredTags = slices.DeleteFunc(f.IgnoredTags, func(tag string) bool { return tag == LostTags })
-		}
+		f.Unsure, f.TagsLost = *c.Unsure, *c.Unsure && f.TagsLost
 	case c.Channel != nil:
 		at, found := slices.BinarySearchFunc(f.Channels, *c.Channel, compareChannels)
 		if found {
@@ -127,6 +128,7 @@ func (f *Facts) apply(c Change) {
 			f.Channels = slices.Insert(f.Channels, at, *c.Channel)
 		}
 	}
+	f.TagsLost = f.TagsLost || c.Backup == LostTags
 }
 
 // Admit says why a sound change does not go with the facts.
@@ -179,17 +181,25 @@ func Lacking(history []string, saved Facts, backup string) (changes []Change, er
 		return nil, err
 	}
 	saved.Channels = slices.Clone(saved.Channels)
+	wereLost := false
 	for _, text := range history {
 		var c Change
 		if _ = json.Unmarshal([]byte(text), &c); c.Channel != nil && c.Channel.Kind == "" {
 			saved.apply(c)
 		}
 		if saved.Unsure = saved.Unsure && c.Backup != backup; c.IgnoredTags != nil {
-			saved.IgnoredTags = nil
+			saved.IgnoredTags, saved.TagsLost = nil, false
 		}
+		wereLost = wereLost || c.Backup == LostTags
 	}
 	if len(saved.IgnoredTags) > 0 {
-		changes = append(changes, Ignoring(saved.IgnoredTags))
+		list := Ignoring(saved.IgnoredTags)
+		if own.TagsLost || saved.TagsLost { // the list that was lost may be later than the backup's
+			list.Backup = LostTags
+		}
+		changes = append(changes, list)
+	} else if saved.TagsLost && !wereLost {
+		changes = append(changes, Change{Backup: LostTags})
 	}
 	if saved.Unsure {
 		changes = append(changes, Change{Unsure: new(true), Backup: backup})

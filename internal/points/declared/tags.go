@@ -12,8 +12,16 @@ const maxTagBytes = 480
 
 var tagPattern = regexp.MustCompile(`^[\pL\pN_.:/-]+$`)
 
-// LostTags is in the list of ignored tags while an accepted loss may have taken a later one. A new list ends that, as does a confirmation.
+// LostTags stands for the ignored tags that an accepted loss may have taken. It is no valid tag, so no stored list has it.
 const LostTags = "(lost)"
+
+// TagsInForce is the list that parsers and users are given: the ignored tags, and LostTags while those are in doubt.
+func (f Facts) TagsInForce() []string {
+	if f.TagsLost {
+		return append(slices.Clip(f.IgnoredTags), LostTags)
+	}
+	return f.IgnoredTags
+}
 
 // ErrLostTags says what follows from that.
 var ErrLostTags = errors.New("an accepted loss may have taken the list of ignored tags, so no line with tags beside the two ids is saved; " +
@@ -27,9 +35,7 @@ func Ignoring(tags []string) Change {
 func checkTags(tags []string) error {
 	bytes := 0
 	for _, tag := range tags {
-		if tag == LostTags {
-			continue // a restore passes it on
-		} else if bytes += len(tag) + len(`"",`); bytes > maxTagBytes {
+		if bytes += len(tag) + len(`"",`); bytes > maxTagBytes {
 			return fmt.Errorf("the ignored tags can take %d bytes, with 3 more for each", maxTagBytes)
 		} else if !tagPattern.MatchString(tag) {
 			return fmt.Errorf("a tag that is ignored has only letters, digits and any of _.:/-, unlike %.64q", tag)
