@@ -7,7 +7,8 @@ The runs were of 24459094, on six busy cores. They are short, and show that the 
 |---|---|
 | `final-check FOLDER SEED build` | It builds all its programs, unchanged. |
 | `promisecheck`, two faults | Clean. Of 790 rows of totals, 537 had one right answer, and 20 had to be marked for an overdue reading. `--doctor` caught its ten corruptions of totals. |
-| The earlier `promisecheck`, on that record | 133 wrong totals, as it should |
+| The same through a gateway, and with all clocks wrong | Both clean, with 2,196 and 632 rows of totals |
+| The earlier `promisecheck`, on the first record | 133 wrong totals, as it should |
 | The adapted one, on 0.6.0 | 38 wrong totals, as it should |
 | `modelcheck -faults`, a minute | None wrong, with 174 totals and 27 steps beyond the margins |
 | The same with `-recent` | None wrong in 592 totals, of which 309 had an overdue reading |
