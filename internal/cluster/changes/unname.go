@@ -12,7 +12,17 @@ func (r *Removal) namesMeter() bool {
 	return keys.OneMeter(r.Selection.Span) && feederOf(r.Selection.Span) != ""
 }
 
-func (r *Removal) namesAny() bool { return r.namesMeter() || len(r.Selection.Channels) > 0 }
+func (r *Removal) namesChannel() bool {
+	s := &r.Selection
+	return len(s.Channels) > 0 || namesExchange(s.Span.Start) || namesExchange(s.Span.End)
+}
+
+// namesExchange reports whether a bound lies within a meter's exchanges, and so has the channel and the time of one.
+func namesExchange(bound keys.Key) bool {
+	return keys.Space(keys.SpaceExchanges).Contains(bound) && keys.HoldsExchanges(bound.Series)
+}
+
+func (r *Removal) namesAny() bool { return r.namesMeter() || r.namesChannel() }
 
 // FirstNamed returns the index of the first removal that names a meter or a channel, or zero.
 func (r *Record) FirstNamed() uint64 { return r.first((*Removal).namesAny) }
@@ -29,15 +39,23 @@ func (r *Record) first(matches func(*Removal) bool) uint64 {
 	return 0
 }
 
-// UnnameChannels makes each removal one of all channels, and counts its points as written again. Each keeps its index.
+// UnnameChannels makes each removal one of all channels, and of all its meters' exchanges, and counts its points as written again. Each keeps its index.
 func (r *Record) UnnameChannels() {
 	boxes := len(r.Written)
 	for i := range r.Removed {
 		removal := &r.Removed[i]
-		if s := &removal.Selection; len(s.Channels) > 0 {
-			if s.Channels = nil; s.From < s.To {
-				removal.Blurred, r.Written = true, append(r.Written, removal.box())
-			}
+		if !removal.namesChannel() {
+			continue
+		}
+		s := &removal.Selection
+		if namesExchange(s.Span.Start) {
+			s.Span.Start = keys.First(keys.FirstID(s.Span.Start.Series))
+		}
+		if namesExchange(s.Span.End) {
+			s.Span.End = keys.Under(keys.FirstID(s.Span.End.Series)).End
+		}
+		if s.Channels = nil; s.From < s.To {
+			removal.Blurred, r.Written = true, append(r.Written, removal.box())
 		}
 	}
 	if len(r.Written) > boxes {

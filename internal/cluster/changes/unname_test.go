@@ -88,3 +88,34 @@ func TestARecordWithUnnamedChannelsLacksThemAndIsNeverShort(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestARecordWithUnnamedChannelsLacksThoseOfExchanges(t *testing.T) {
+	exchange := func(meter, channel string) keys.Key {
+		return keys.Key{Series: keys.ExchangeSeries(keys.Series{Feeder: "1", Meter: meter, Channel: channel}), Time: quarter}
+	}
+	first, last := exchange("2", "secret"), exchange("3", "secret")
+	for _, span := range []keys.Span{
+		{Start: first, End: keys.Key{Series: first.Series, Time: quarter + 1}},
+		{Start: first, End: keys.Exchanges("2").End},
+		{Start: keys.Exchanges("2").Start, End: keys.Key{Series: last.Series, Time: quarter + 1}},
+	} {
+		r, stored := New(0), map[keys.Key]uint64{}
+		for i, point := range []keys.Key{exchange("2", "kwh"), first, exchange("2", "var"), last, exchange("3", "var")} {
+			stored[point] = uint64(1 + i)
+			r.Write(stored[point], outlineOf([]keys.Key{point}))
+		}
+		copied, removed := maps.Clone(stored), keys.Selection{Span: span, To: 9 * quarter}
+		r.Remove(6, removed)
+		maps.DeleteFunc(stored, func(p keys.Key, _ uint64) bool { return has(&removed, p) })
+		if r.FirstNamed() != 6 {
+			t.Errorf("a purge would not wait for %v", span)
+		}
+		r.UnnameChannels()
+		if encoded, _ := r.MarshalMsg(nil); r.FirstNamed() != 0 || bytes.Contains(encoded, []byte("secret")) {
+			t.Errorf("the channel is still in %+v", r)
+		}
+		if err := pull(r, 5, keys.Space(keys.SpaceExchanges), copied, stored); err != nil {
+			t.Error(err)
+		}
+	}
+}

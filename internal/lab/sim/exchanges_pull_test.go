@@ -177,6 +177,14 @@ func TestAPullGivesTheReadingsBesideAnExchangeThatWasDeleted(t *testing.T) {
 		expect("after the delete", 1, 2)
 		expect("after that")
 
+		// A purge takes the exchange's key out of the record.
+		j.mustErase(keys.Feeders("20", "20"), keys.MaxTime)
+		declare(4)
+		j.beginErase(admin, math.MaxInt, window, "20").finish()
+		j.w.hireAdmin() // it knows what a purge must take
+		j.w.requirePurge(purgeLimit, true)
+		expect("after a purge", 0, 1, 2, 3, 4)
+
 		// Fences alone do not make the range of exchanges forget which it was.
 		j.mustErase(keys.Feeders("20", "20"), keys.MaxTime)
 		declare(2)
