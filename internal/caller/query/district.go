@@ -34,7 +34,7 @@ func districtOf(p *plan.Plan) (feeders []string) {
 // beginFromCopies is begin for a district. Its read needs no check.
 func (s *source) beginFromCopies(feeders []string) {
 	s.reads, s.streaming = 1, true
-	s.rows = s.run.read(read.Request{District: feeders, Channels: s.request.Channels, From: s.request.From, To: s.request.To})
+	s.rows = s.run.read(read.Request{District: feeders, Channels: s.request.Channels, From: s.request.From, To: s.request.To, Partial: s.request.Partial})
 }
 
 // lacksCopies reports whether such a read has ended for want of them.

@@ -6,6 +6,7 @@ import (
 
 	"meterline/internal/caller/follow"
 	"meterline/internal/caller/route"
+	"meterline/internal/points/keys"
 )
 
 // ErrNoCopies ends a read of a district that copies cannot answer. It has given nothing.
@@ -52,7 +53,11 @@ func (d *district) step(q *Query) {
 		q.Tally.Followed = d.confirmed
 	}
 	if !q.done && !d.confirmed && q.Due(d.since+longestCopyWait(q.Router)) {
-		q.Close(errBehind)
+		awaited := make([]keys.Span, len(d.first))
+		for i := range d.first {
+			awaited[i] = keys.Feeders(d.first[i].Feeder, d.first[i].Feeder)
+		}
+		q.giveUpCopies(awaited)
 	}
 }
 

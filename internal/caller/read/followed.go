@@ -7,12 +7,13 @@ import (
 	"meterline/internal/base/flow"
 	"meterline/internal/caller/follow"
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/scan"
 	"meterline/internal/points/keys"
 )
 
 var errBehind = fmt.Errorf("%w: busy: this client is behind with its copies of busy feeders, or their keepers are", route.ErrUnavailable)
 
-// longestCopyWait ends with a refusal. Only a fault sends a query the plain way, which costs far more than the wait.
+// longestCopyWait ends with a refusal, or with gaps. Only a fault sends a query the plain way, which costs far more than the wait.
 func longestCopyWait(r *route.Router) time.Duration { return r.Patience() + r.Grace }
 
 // followed is a query's use of a copy.
@@ -84,9 +85,29 @@ func (f *followed) step(q *Query) bool {
 			f.waiter.Leave()
 		}
 	case q.Due(f.since + longestCopyWait(r)):
-		q.Close(errBehind)
+		q.giveUpCopies(f.awaited())
 	}
 	return !f.plain
+}
+
+// awaited returns the keys that the copy was to answer for. Only the directory can tell whether a meter has others.
+func (f *followed) awaited() []keys.Span {
+	if meter := f.waiter.Meter; meter != "" {
+		return []keys.Span{keys.Directory(meter), f.waiter.Span()}
+	}
+	return []keys.Span{keys.Feeders(f.waiter.Feeder, f.waiter.Feeder)}
+}
+
+// giveUpCopies ends a query whose time is up. Their range may be down, which a live keeper takes a while to say, so a partial answer lacks their keys.
+func (q *Query) giveUpCopies(awaited []keys.Span) {
+	if !q.partial {
+		q.Close(errBehind)
+		return
+	}
+	for _, span := range awaited {
+		q.gaps = append(q.gaps, scan.Gap{Span: span, Reason: "no keeper confirmed this client's copy in time: the range is down or busy, or this client is behind"})
+	}
+	q.Close(nil)
 }
 
 // When an outage begins, most queries are for meters whose feeders are not yet known. The plain way costs each fourteen messages,
