@@ -14,7 +14,7 @@ That is only when the first named delete changes, or a range that nobody purges 
 Of 200 seeds, nine catch it without the fix, from seed 14 on, and five with it, from seed 98 on. That looks like chance, but the suite would have lost that catch. That catch no longer [rests on luck](../random-streams.md).
 
 **The keys of exchanges had the name too.** A model testing the fixes found it in all five logs after 11 of 11 deletes with two ends, which name each exchange that they take by its key. Unnaming now widens such a bound to its meter's exchanges.
-The meter's id stays, as it does in the directory. A pull then gives the deleted readings' meters whole, since it cannot tell which steps have changed. One that fell between a delete's readings and its exchanges, and is next made after a purge, now misses those steps: `TestKnownBugAPullAfterAPurgeMissesTheStepOfAnExchange`.
+The meter's id stays, as it does in the directory. A pull then gives that meter whole, since it cannot tell which step has changed. At first it found the meter by the delete of the readings, and so missed it if an earlier pull had had that: `TestAPullAfterAPurgeGivesTheStepOfAnExchange`.
 
 **What it costs.** A purge takes one more flush and expunge. A copy that has yet to pull a delete of some channels gets all channels of those keys and times again.
 The admin log's lines still name the channels, as the record of the delete.

@@ -3,6 +3,7 @@ package exchange
 import (
 	"slices"
 
+	"meterline/internal/caller/settle"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/run"
@@ -14,7 +15,7 @@ type Steps struct {
 	IDs declared.IDs
 	// Wanted picks the feeders that are pulled.
 	Wanted func(feeder string) bool
-	// Beside has what has been found. Each selection is one meter on one feeder, at one time.
+	// Beside has what has been found. Each selection is one meter on one feeder, at one time or at all.
 	Beside []keys.Selection
 }
 
@@ -25,6 +26,22 @@ func (s *Steps) OfChanged(records []Record) error {
 			return feeder != r.Feeder && r.Scope == Confined && s.IDs == declared.IDsPerFeeder
 		})
 	})
+}
+
+// OfMeters adds all the readings of some meters that have lost records, when it is not known which.
+func (s *Steps) OfMeters(ids []string) error {
+	if len(ids) == 0 {
+		return nil
+	}
+	listed, err := (&settle.LookUp{Reader: s.reader()}).FeedersOfMeters(ids)
+	for _, id := range ids {
+		for _, feeder := range listed[id] {
+			if s.Wanted(feeder) {
+				s.Beside = append(s.Beside, keys.All(keys.Meter(feeder, id)))
+			}
+		}
+	}
+	return err
 }
 
 // OfUnsettled takes all the records of some meters. It adds the steps that can change with any of an id's other feeders, readings and exchanges, which no one record of changes covers:

@@ -96,6 +96,16 @@ func RemovedBy(deletion keys.Selection) (_ Record, named bool) {
 	return r, err == nil && deletion.To-deletion.From == pointsPerRecord && deletion.Span.End.Series == r.key().Series+"\x00"
 }
 
+// MeterOf returns the meter whose exchanges are exactly the span, if there is one. A purge leaves no more of such a deletion.
+func MeterOf(span keys.Span) (meter string, ok bool) {
+	id := keys.FirstID(span.Start.Series)[1:]
+	if id == "" {
+		return "", false
+	}
+	meter = string(keys.AppendIDText(nil, id))
+	return meter, span == keys.Exchanges(meter)
+}
+
 // remove fails with ErrOvertaken if its spans hold any other records than it meant.
 func (d Delete) remove(records []Record) error {
 	doomed, err := d.doomed(records)

@@ -97,7 +97,11 @@ func (p *Pull) findBesideExchanges() error {
 			return err
 		}
 	}
-	if err := steps.OfChanged(x.nameRemoved(removed, p.within.Channels)); err != nil {
+	records, meters := x.nameRemoved(removed, p.within.Channels)
+	if err := steps.OfChanged(records); err != nil {
+		return err
+	}
+	if err := steps.OfMeters(meters); err != nil {
 		return err
 	}
 	if facts.IDs != declared.IDsUnique {
@@ -112,17 +116,22 @@ func (p *Pull) findBesideExchanges() error {
 	return nil
 }
 
-// nameRemoved returns, in order, the records of some channels that have been taken from among readings.
-func (x *pulledExchanges) nameRemoved(removed []keys.Selection, channels []string) (records []exchange.Record) {
+// nameRemoved returns, in order, the records of some channels that have been taken from among readings, and the meters of those that a purge has unnamed.
+func (x *pulledExchanges) nameRemoved(removed []keys.Selection, channels []string) (records []exchange.Record, meters []string) {
 	for _, each := range removed {
 		switch r, named := exchange.RemovedBy(each); {
-		case !named:
-			x.unnamed = x.unnamed || exchange.HasTwoEnds(each)
-		case len(channels) == 0 || slices.Contains(channels, r.Channel):
+		case !named && exchange.HasTwoEnds(each):
+			if meter, one := exchange.MeterOf(each.Span); one {
+				meters = append(meters, meter)
+			} else {
+				x.unnamed = true
+			}
+		case named && (len(channels) == 0 || slices.Contains(channels, r.Channel)):
 			records = append(records, r)
 		}
 	}
-	return exchange.Merged(nil, records)
+	slices.SortFunc(meters, keys.CompareIDs)
+	return exchange.Merged(nil, records), slices.Compact(meters)
 }
 
 // addTo counts the readings beside exchanges as written, in the record of a span.

@@ -6,10 +6,8 @@ import (
 	"testing"
 	"time"
 
-	exchanges "meterline/internal/caller/exchange"
 	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/declared"
-	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
 )
 
@@ -43,29 +41,5 @@ func TestKnownBugADeletedFeedersExchangeMarksItsNamesake(t *testing.T) {
 		w.complain(a.checkWeek(s, "30", 200))
 		s.delete("20")
 		return a.checkWeek(s, "30", 200)
-	}))
-}
-
-// The first pull has had the delete of the readings, so nothing tells the second whose exchange has gone.
-func TestKnownBugAPullAfterAPurgeMissesTheStepOfAnExchange(t *testing.T) {
-	t.Parallel()
-	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
-		j, window := w.newJoiners(declared.IDsUndeclared), exchanges.Selection{From: int64(80 * time.Second), To: int64(100 * time.Second)}
-		a, admin, cursor := &analyst{w: w, client: w.newClient()}, w.hireAdmin().client, ""
-		for calls, more := 0, true; more; calls++ {
-			meter, stood := calls+1, false
-			j.mustErase(keys.Feeders("20", "20"), keys.MaxTime)
-			j.mustWriteRegister("20", meter)
-			j.mustDeclareOn(meter, "20")
-			more = j.beginErase(admin, calls, window, "20").around(func() {
-				a.pulledTimes(&cursor)
-				stood = len(a.listExchanges(j.point("", meter, 0).Meter)) > 0
-			})
-			w.requirePurge(purgeLimit, true)
-			if len(a.pulledTimes(&cursor)) == 0 && stood {
-				return fmt.Errorf("with a pull after %d calls of the delete, the next gives no reading", calls)
-			}
-		}
-		return nil
 	}))
 }

@@ -217,3 +217,25 @@ func TestAPinnedIncreaseKeepsTheExchangeOfAMeterThatIsDeletedMeanwhile(t *testin
 		}
 	})
 }
+
+// The pull in the middle may have had the delete of the readings, so only the exchanges' own record can tell the next.
+func TestAPullAfterAPurgeGivesTheStepOfAnExchange(t *testing.T) {
+	window := exchanges.Selection{From: int64(80 * time.Second), To: int64(100 * time.Second)}
+	tellRefiling(t, joinableIDs, func(j *joiners, _ refiling) {
+		a, admin, cursor := &analyst{w: j.w, client: j.w.newClient()}, j.w.hireAdmin().client, ""
+		for calls, more := 0, true; more; calls++ {
+			meter, stood := calls+1, false
+			j.mustErase(keys.Feeders("20", "20"), keys.MaxTime)
+			j.mustWriteRegister("20", meter)
+			j.mustDeclareOn(meter, "20")
+			more = j.beginErase(admin, calls, window, "20").around(func() {
+				a.pulledTimes(&cursor)
+				stood = len(a.listExchanges(j.point("", meter, 0).Meter)) > 0
+			})
+			j.w.requirePurge(purgeLimit, true)
+			if got := a.pulledTimes(&cursor); stood && (!slices.Contains(got, 1) || !slices.Contains(got, 2)) {
+				j.w.failf("with a pull after %d calls of the delete, the next gives the minutes %v", calls, got)
+			}
+		}
+	})
+}
