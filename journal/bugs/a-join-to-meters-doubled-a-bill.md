@@ -19,4 +19,7 @@ If the rows differ in an attribute that the statement reads, it fails and names 
 **Cost.** In a join, `meters` is not quite a PostgreSQL table, since its rows depend on whether `feeder` is read. A join that reads `feeder` and does not compare it still gets both rows, each with its feeder in view.
 So does one that `postgres_fdw` runs on its own side.
 
+**A hole in the first fix.** A model testing it found that `with m as (select * from meters)`, used twice, still doubled: such a query is held, with all its columns. One that reads only `meters` is now read anew for each use.
+One that also reads points is still held, since its uses must see the same readings. If it lists `feeder` of `meters`, as `*` does, it has both rows.
+
 **Tests.** `TestAJoinToMetersCountsNoReadingTwice` and `TestTheManualsStatementsOnUntidyMeters`.

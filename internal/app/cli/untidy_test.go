@@ -156,14 +156,15 @@ func TestAJoinToMetersCountsNoReadingTwice(t *testing.T) {
 	u.run(0, "meter,feeder,transformer,phase\n1,14,T1,b\n", "meters", "load", "-")
 	const joined = " from readings r join meters m on r.meter = m.meter and time >= valid_from and time < valid_to "
 	for statement, want := range map[string]string{
-		"select count(*)" + joined:                                                              "1",
-		"select count(*)" + joined + "where tariff = 'flat'":                                    "1",
-		"select string_agg(tariff || transformer, ' ')" + joined:                                "flatT1",
-		"select count(*)" + joined + "where transformer is null":                                "0",
-		"with m as (select meter from meters) select count(*) from m join latest using (meter)": "1",
-		"select phase" + joined + "where m.feeder = r.feeder":                                   "b",
-		"select count(*) from meters":                                                           "2",
-		"select count(*)" + joined + "where (select count(*) from meters) = 2":                  "1",
+		"select count(*)" + joined:                                                                                             "1",
+		"select count(*)" + joined + "where tariff = 'flat'":                                                                   "1",
+		"select string_agg(tariff || transformer, ' ')" + joined:                                                               "flatT1",
+		"select count(*)" + joined + "where transformer is null":                                                               "0",
+		"with m as (select meter from meters) select count(*) from m join latest using (meter)":                                "1",
+		"select phase" + joined + "where m.feeder = r.feeder":                                                                  "b",
+		"with m as (select * from meters) select (select count(*) from m) || ' ' || count(*) from m join latest using (meter)": "2 1",
+		"select count(*) from meters":                                                                                          "2",
+		"select count(*)" + joined + "where (select count(*) from meters) = 2":                                                 "1",
 	} {
 		text, _ := u.run(0, "", "sql", statement, "--format", "csv")
 		if _, got, _ := strings.Cut(strings.TrimSpace(text), "\n"); got != want {

@@ -29,8 +29,8 @@ type analyzer struct {
 	terms      int
 	// prepaid is the part of terms that the subqueries of unfinished expressions have spent.
 	prepaid int
-	// scans counts the reads of the cluster so far.
-	scans int
+	// scans counts the reads of the cluster so far, and pointScans those that are not of meters.
+	scans, pointScans int
 }
 
 // Select analyzes a SELECT, given the types of its first parameters, which may be Unknown. It returns those of all.

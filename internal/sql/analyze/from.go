@@ -64,7 +64,7 @@ func rename(q *algebra.Query, names []string) {
 }
 
 func (s *scope) table(n node) *algebra.Query {
-	schema, name, scans := n.Text("schemaname"), n.Text("relname"), s.scans
+	schema, name, pointScans := n.Text("schemaname"), n.Text("relname"), s.pointScans
 	for i, common := range slices.Backward(s.with) {
 		if schema != "" || common.Text("ctename") != name {
 			continue
@@ -74,7 +74,8 @@ func (s *scope) table(n node) *algebra.Query {
 			inner.outer = s.outer
 		}
 		q := inner.query(common.Get("ctequery"))
-		if rename(q, common.Names("aliascolnames")); s.scans == scans {
+		// One that reads only meters is not held either, since each use needs the rows that suit its own join.
+		if rename(q, common.Names("aliascolnames")); s.pointScans == pointScans {
 			return q
 		}
 		common.uses[n.Int("location")] = true
@@ -100,6 +101,7 @@ func (s *scope) table(n node) *algebra.Query {
 
 func (s *scope) scan(scan algebra.Scan) *algebra.Query {
 	s.scans++
+	s.pointScans++
 	return &algebra.Query{Source: scan, Columns: algebra.Map(scan.Columns(), func(e *expr) value.Column { return value.Column{Name: e.Name, Type: e.Type} })}
 }
 
