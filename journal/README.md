@@ -60,6 +60,7 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [Presplitting](presplitting.md) | How a cold start cuts and places its ranges while they are empty |
 | | [Couriers](couriers.md) | Why gathering collapsed on 350 servers, and what bounds a gatherer's packets |
 | | [Level waves](level-waves.md) | Why most offers came twice, new meters at scale, and a gatherer's death |
+| | [The relay](relay.md) | Which rules let scattered writes go without tickets? Checked in Spin, and not built |
 | | [Receipts](receipts.md) | How a sender learns the outcome of a wave that has not answered |
 | | [A burst on one feeder](hot-feeder.md) | Finer splits, extra keepers or a cache? |
 | | [Ready answers on the keeper](excerpts.md) | How can one answer serve windows that never repeat, while writes keep landing in it? |
@@ -76,7 +77,9 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [An outage on hundreds of small machines](outage-on-a-fleet.md) | What bounds a keeper's cost when clients are many, and each message is dear? |
 | | [Overload](overload.md), [the whole utility](whole-utility.md) | What gives way when there is too much to do? |
 | | [Slow is not dead](slow-is-not-dead.md), [packets between nodes](peer-packets.md) | How is a busy peer told from a dead one, and how little need peers say? |
-| **Checks** | [Fault checks](fault-checks.md), [traces and streams](random-streams.md), [planted bugs](planted-bugs.md), [changed tests](changed-tests.md), [restored checks](restored-checks.md), [checking by hand](checking-by-hand.md), [the final check](final-check.md), [checks of version 6](checks-of-version-6.md), [steady tests](steady-tests.md), [six limits](limits-rechecked.md) | What the checks found, and whether they can fail |
+| **Checks** | [Fault checks](fault-checks.md), [traces and streams](random-streams.md), [planted bugs](planted-bugs.md), [changed tests](changed-tests.md), [restored checks](restored-checks.md), [checking by hand](checking-by-hand.md), [the final check](final-check.md), [checks of version 6](checks-of-version-6.md), [of version 7](checks-of-version-7.md), [steady tests](steady-tests.md), [six limits](limits-rechecked.md) | What the checks found, and whether they can fail |
+| | [Every kind against every mechanism](matrix.md) | What catches the next kind of data that a mechanism forgets? |
+| | [Version 7](version-7.md) | Why is version 5 no longer served? |
 | | [Splitting `route`](splitting-route.md) | Where are its seams, and what shows that nothing changed? |
 | | [Splitting `seat`](splitting-seat.md) | Which of its parts can have state and tests of their own? |
 | | [Reading version 6](reading-version-6.md) | Can its last mechanisms lose a point or answer wrongly? |
@@ -94,6 +97,7 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [SQL](sql.md) | Whose parser, how much is pushed to the keepers, and how is a near miss kept out? |
 | | [Outages in the console](console-outages.md) | How is a dark meter seen at any zoom? |
 | | [When import asks](import-asks.md) | What may decide between two readings of a file? |
+| | [Parquet as rows](parquet-as-rows.md) | How do two formats get one layout and one set of checks? |
 | | [Kafka](kafka.md) | Which consumer commits only what is saved? |
 | | [Collectors](collectors.md) | What do real collectors drop, and when is a node cut off? |
 | | [Compressing answers](compressing-answers.md) | When does it pay to send fewer bytes? |
@@ -115,5 +119,6 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [No short figure looks whole](short-figures.md) | What does `covered` mean, which values are no readings, and which steps are marked? |
 | | [Exchanges by meter](exchanges-by-meter.md) | Where is an exchange stored, so that no refiling parts it from its readings? |
 | | [Attributes](attributes.md) | How are meters' dated attributes stored, and how do keepers add up by them? |
+| | [Queries by attribute](queries-by-attribute.md) | How do `where` and `by` come to agree with the plain answer? |
 | | [Trying to break exchanges and pins](breaking-exchanges-and-pins.md) | What broke on real processes, and what held? |
 | | [Declarations](declarations.md) | Where do stated facts live, how does every query learn them, and what is left to guess? |

@@ -1,4 +1,38 @@
-# The independent checks at version 7
+# Checks of version 7
+
+What was run while version 7 was made. Each bug's own runs are in its file under [bugs/](bugs). All were on one machine of 32 cores, whose load was 60 to 300, so **the testers judged answers, and not times or owed service.**
+
+## Testers of 0.6.0
+
+Three models that had not written the code each had three cores for 45 minutes, at commit 4dd2912e.
+
+| part | found | held |
+|---|---|---|
+| The core, with a record of calls | Four ways in which a delete dropped a needed exchange. A reading that was lost on leaving ids per feeder. | 30 runs under about 800 faults: 41,000 writes, 9,200 deletes, 4,200 pulls and 93,000 figures for bills, with all kinds of ids |
+| Clients and connectors | `where` was unsorted, doubled or dropped readings, and waited again for each meter. `by` counted a returning meter twice. Three misreadings by `import`. | About 3,800 statements beside PostgreSQL 15, 11,000 comparisons of summaries, 4,700 answers under load, 219 pulls and 112 exports |
+| The operator's tools | Restores undid changes of exchanges, and a delete of attributes. Deletes of meters needed every range. `where` again. `shutdown` passed over a node with a failed disk. | 25,500 batches through 64 acts and kills, about 350 rounds of backups, and upgrades from 0.3.0 on |
+
+All are mended but the last. The first tester loosened one rule of its own checker after a run: with undeclared ids, a meter's summary counts a time with two values once, and marks it.
+
+Not tried by any: wrong clocks, full disks, couriers, JDBC, ADBC, and releases before 0.3.0.
+
+**Leads that are still open.**
+
+- A write that overlapped a change between unique and undeclared ids went by neither rule, for six readings in two runs. See `amend` in `settle/pay.go`, and `goBy` in `write/twins.go`, which does not ask for `Everywhere`.
+- In one unbroken storm, often with three nodes down, a write with no feeder failed for 100 s. It was not traced.
+- An exchange that was declared with ids per feeder on the empty feeder, and whose readings then moved, is ignored without a mark once ids are per feeder again: 892 kWh for 744, seen once.
+- `declare ignored-tags` looks and then acts with no fence, as the change of ids did. Only read.
+- A moved reading's id, channel and time outlasted `purge` in log files, in 4 of 12 tries. It was not tried again after [the fix for channels](bugs/purged-channels-stay-in-the-logs.md).
+
+## Testers of the fixes
+
+TESTERS
+
+## The whole suite
+
+SUITE
+
+## The independent checks
 
 A hold that runs out is now cut, and `promisecheck` and `modelcheck` had the earlier rule. A model that wrote none of the fixes [adapted them](../experiments/adapted-checks/README.md#version-7).
 The runs were of 24459094, on six busy cores. They are short, and show that the checks fit the product. They do not replace `final-check`.
@@ -21,7 +55,7 @@ Neither checker judges the new mark on steps from zero to zero: `promisecheck` a
 The manual leaves one case open. A feeder's only reading holds "until the earlier reading would have stopped", and such a hold is not cut.
 The checkers take that for the earlier reading's limit, as the project's own model does, though that reading would now stop after one interval. The meter is estimated there.
 
-## Two scripts that could not tell
+### Two scripts that could not tell
 
 Both waited for an answer that is now rightly refused. Their copies take that refusal, and require no less.
 
