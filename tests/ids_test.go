@@ -63,9 +63,10 @@ func TestRangesComeToFollowADeclarationThatNeverReachedThem(t *testing.T) {
 			}), "no node takes it")
 		})
 	}
-	c.send("m", "@0=1")
+	c.send("m", "@0=2")
 	c.send("m", "1@0=2")
-	c.wantCopies("m", "@0=1 1@0=2")
+	left, err := c.db.Count(t.Context(), client.Query{Feeders: []client.FeederSpan{client.Feeder("")}})
+	check(t, errors.Join(err, expect(left == 1, "the empty feeder has %d points", left)))
 	check(t, c.command("declare", "channel", "p.kw", "load").is(0)) // a later version, which the command takes to no range
 	eventually(t, "the declared rule", func() error {
 		left, err := c.db.Count(t.Context(), client.Query{Feeders: []client.FeederSpan{client.Feeder("")}})

@@ -87,6 +87,7 @@ func TestOldHistoryMovesToThreeOrdersAndOutlivesEachKeeper(t *testing.T) {
 	start(bySeries, byTime)
 	c.awaitHealthy()
 
+	check(t, c.command("balance", "pause").is(0)) // or the balancer may move another keeper too
 	destroy(byTime)
 	check(t, c.command("node", "forget", byTime.name).is(0))
 	after := c.keepersByOrder()

@@ -118,7 +118,7 @@ func TestQuestionsOfAnOutageWhileNodesFail(t *testing.T) {
 		func(ctx context.Context) error { return w.askLatest(ctx, listed) },
 		func(ctx context.Context) error { return w.askFresh(ctx, f) },
 		func(ctx context.Context) error { return w.askFeeders(ctx, "wh", true, 360, 0) },
-		func(ctx context.Context) error { return w.askFeeders(ctx, "load", false, 3.6, 3.6*25/3600) },
+		func(ctx context.Context) error { return w.askFeeders(ctx, "load", false, 3.6, 3.6*10/3600) },
 	}
 	var askers sync.WaitGroup
 	ctx, stop := context.WithCancel(t.Context())
