@@ -102,7 +102,7 @@ func (sc *Scan) recentPages() []*page {
 		pages, making, mine := s.excerpts.claim(x, enough)
 		switch {
 		case mine:
-			return s.refresh(x, sc.yield)
+			return s.refresh(x, sc.yield, sc.reader.fetcher.waiter)
 		case making == nil:
 			return pages
 		}
@@ -111,14 +111,14 @@ func (sc *Scan) recentPages() []*page {
 }
 
 // refresh makes the pass that its caller has claimed. One is enough: a page that goes stale behind it has a write that came later.
-func (s *Store) refresh(x *excerpt, yield func()) []*page {
+func (s *Store) refresh(x *excerpt, yield func(), waiter Waiter) []*page {
 	defer s.excerpts.endPass(x)
 	for next := 0; ; {
 		pages, from, to := s.excerpts.takeStale(x, next)
 		if from == to {
 			return pages
 		}
-		fresh := s.makePages(x, keys.Span{Start: pages[from].span.Start, End: pages[to-1].span.End}, yield)
+		fresh := s.makePages(x, keys.Span{Start: pages[from].span.Start, End: pages[to-1].span.End}, yield, waiter)
 		s.engine.excerptBytes.Add(s.excerpts.replace(x, from, to, fresh))
 		next = from + len(fresh)
 	}

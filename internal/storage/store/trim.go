@@ -22,8 +22,8 @@ const (
 var errNoRoom = errors.New("no room for the excerpt")
 
 // makePages reads part of an excerpt. It returns nil if that fails, for whatever
-// reason: the plain scan that follows will meet anything that matters. yield may be nil.
-func (s *Store) makePages(x *excerpt, span keys.Span, yield func()) []*page {
+// reason: the plain scan that follows will meet anything that matters. yield and waiter may be nil.
+func (s *Store) makePages(x *excerpt, span keys.Span, yield func(), waiter Waiter) []*page {
 	sel, limit := x.sel, s.engine.options.ExcerptBytes
 	sel.Span = span
 	sc := s.startScan(x.view, sel, everyLayer)
@@ -31,6 +31,7 @@ func (s *Store) makePages(x *excerpt, span keys.Span, yield func()) []*page {
 		return nil
 	}
 	defer sc.Close()
+	sc.SetWaiter(waiter)
 	room := min(limit/excerptShare, limit-s.engine.excerptBytes.Load())
 	t := trimmer{from: sel.From, to: sel.To, pageBytes: s.engine.options.PageBytes, pages: []*page{{span: span}}}
 	err := sc.reader.guard(func() error {
