@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 
 	"meterline/internal/base/safetext"
 	"meterline/internal/points/keys"
@@ -103,6 +104,18 @@ func (f Folder) check(what string, limit int, o *Options) error {
 
 var calendarName = regexp.MustCompile(`^(year|yr|yyyy|quarter|month|mm|yearmonth|ym|week|day|dd|dt|ds|jahr|monat)$`)
 
+// lacksClockOf reports whether a folder seems to have a time of day, and the rows only dates.
+func (l *layout) lacksClockOf(f Folder) bool {
+	name := plainName(f.Name)
+	isPart := partName.MatchString(name) && !calendarName.MatchString(name)
+	if l.clockColumn != none || l.slotted || !isPart && (!mentionsTime(f.Name) || !isClock(f.Value)) {
+		return false
+	}
+	// A table that has whole times has some at midnight too, in a folder such as hour=0.
+	pastMidnight := (isClock(f.Value) || isDigits(f.Value) && len(f.Value) <= len("hhmm")) && strings.Trim(f.Value, "0:") != ""
+	return l.nearlyAll(l.timeColumn, isBareDate) || pastMidnight && l.hasOnlyMidnights()
+}
+
 // leaveOutFolder refuses one that may say whose, which or when the readings are. No one file can show that it is the same for all.
 func (l *layout) leaveOutFolder(f Folder, o *Options) error {
 	name := plainName(f.Name)
@@ -110,9 +123,9 @@ func (l *layout) leaveOutFolder(f Folder, o *Options) error {
 	nameless := len(l.values) == 1 && l.channelColumns == nil && !l.namedByRow && !slices.ContainsFunc(wordsOf(l.names[l.values[0].index]), unitText.MatchString) ||
 		l.slotted && l.channelColumns == nil && o.Channel == ""
 	switch isID := name == "name" || idName.MatchString(name) || ownerName.MatchString(name); {
-	case partName.MatchString(name) && !calendarName.MatchString(name) && l.clockColumn == none && !l.slotted && l.nearlyAll(l.timeColumn, isBareDate):
+	case l.lacksClockOf(f):
 		return fmt.Errorf("%s seems to hold the time of day, which is not read from a folder; write it into the files, or pass --ignore-column %s", f, f.Name)
-	case calendarName.MatchString(name), partName.MatchString(name), mentionsTime(f.Name), isWrittenTime(f.Value):
+	case calendarName.MatchString(name), isWrittenTime(f.Value), (partName.MatchString(name) || mentionsTime(f.Name)) && strings.IndexFunc(f.Value, unicode.IsDigit) == 0:
 		return nil
 	case scaleName.MatchString(name) && f.Value != "1" && f.Value != "1.0":
 		return fmt.Errorf("%s would scale the values; multiply them first, or pass --ignore-column %s to save them as written", f, f.Name)

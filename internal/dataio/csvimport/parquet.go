@@ -121,7 +121,7 @@ func (f *parquetFile) findTable(o *Options) (table, error) {
 		case i == f.markColumn || f.timesOf(i) != none:
 			stored.use = appendix
 		default:
-			stored.numeric = c.isNumeric()
+			stored.numeric, stored.clock = c.isNumeric(), c.kind == clockCells
 		}
 	}
 	rows := f.newRows(nil)

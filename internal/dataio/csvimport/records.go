@@ -141,6 +141,8 @@ func (r *Record) ID(column int) (string, error) {
 		return id, nil
 	case safetext.LooksReformatted(id):
 		problem = "a reformatted number"
+	case IsMeterName(id):
+		problem = "part of another header"
 	case isNoID(id) || isMissing(id) || saysSum(id):
 		problem = "no id"
 	default:
@@ -149,10 +151,10 @@ func (r *Record) ID(column int) (string, error) {
 	return "", fmt.Errorf("%s: %.40q looks like %s; mend the file, or pass --ids-as-written if it is right", r.of.layout.describe(column), id, problem)
 }
 
-// Time is zero if the file has no such column, or the cell is empty. A date stands for its start.
+// Time is zero if the file has no such column, or the cell is empty or NULL. Other words for no value may be a failed lookup. A date stands for its start.
 func (r *Record) Time() (time.Time, error) {
 	l := &r.of.layout
-	if l.timeColumn == none || isMissing(r.cells[l.timeColumn]) {
+	if l.timeColumn == none || r.cells[l.timeColumn] == "" || r.cells[l.timeColumn] == "NULL" {
 		return time.Time{}, nil
 	}
 	cell := r.cells[l.timeColumn]
@@ -213,6 +215,9 @@ func (r *Records) checkCells(cells []string) error {
 	if err := markOf(cells[0]); err != nil {
 		return err
 	}
+	if r.isOtherHeader(cells) {
+		return errors.New("this is a header that differs from the first; load each file by itself")
+	}
 	if named := (&row{cells: l.names}).width(); len(cells) < named ||
 		len(cells) > len(l.names) && (!l.isPadded(cells) || l.separator == ',' && len(cells) != r.padded) {
 		return cmp.Or(markIn(cells), l.wrongWidth(cells))
@@ -223,6 +228,14 @@ func (r *Records) checkCells(cells []string) error {
 		}
 	}
 	return nil
+}
+
+// isOtherHeader reports whether a row holds only the header's names, as where files with their columns in different orders are joined.
+func (r *Records) isOtherHeader(cells []string) bool {
+	isData := func(cell string) bool {
+		return cell != "" && !IsMeterName(cell) && !slices.ContainsFunc(r.Names, func(name string) bool { return IsCalled(name, cell) })
+	}
+	return slices.ContainsFunc(cells, IsMeterName) && !slices.ContainsFunc(cells, isData)
 }
 
 // lastCells is what the rows so far have ended in.

@@ -29,6 +29,13 @@ var (
 	scaleName     = regexp.MustCompile(`multiplier$|^(scale|scaler|scaling)(factor)?$|^(mult|multiplikator|factor|faktor|wandlerfaktor|meterconstant|(ct|vt|pt)(ratio|factor))$`)
 )
 
+// bearsOnReadings reports whether a column of this name would say whose, which, when or how large they are.
+func bearsOnReadings(name string) bool {
+	plain := plainName(name)
+	return IsMeterName(name) || IsFeederName(name) || plain == "channel" || isTimeName(name) ||
+		slices.ContainsFunc([]*regexp.Regexp{partName, kindName, seriesName, qualityName, unitName, scaleName}, func(known *regexp.Regexp) bool { return known.MatchString(plain) })
+}
+
 // These match a name as it is written.
 var (
 	clockInName  = regexp.MustCompile(`(^|[^\d-])\d{1,2}[AaBb]?[:h]\d\d($|[^\d.]|\.\d$)`)
@@ -215,26 +222,54 @@ func (l *layout) mayHoldTimeOfDay(column int) bool {
 		l.hasOnlyDates(column)
 }
 
-// hasOnlyDates reports whether the times are all midnights. A Unix time may be that of a local one, which shows if it stays the same while a column of clocks does not.
+// hasOnlyDates reports whether the times are all midnights. A Unix time or a zoned one may be that of a local midnight, which shows if it stays the same while a column of clocks does not.
+// Beside a column whose type is a time of day, it is enough that zoned times have no more clocks than a winter's midnight and a summer's.
 func (l *layout) hasOnlyDates(clocks int) bool {
-	parser := l.times.parser
-	if parser.format.unit() == 0 && parser.format != excelDays {
-		return l.nearlyAll(l.timeColumn, func(cell string) bool {
-			w, ok := scanWritten(cell)
-			return ok && w.clock == 0
-		})
+	if l.hasOnlyMidnights() {
+		return true
 	}
-	clockOf := func(cell string) int64 {
-		if at, err := parser.parse(cell); err == nil {
-			return at.nanos - dateOf(at.nanos)
+	if l.hasWrittenTimes() && !l.nearlyAll(l.timeColumn, isZoned) {
+		return false
+	}
+	var seen []int64
+	for _, cell := range l.cellsOf(l.timeColumn) {
+		seen = append(seen, l.clockOf(cell))
+	}
+	if len(seen) == 0 || seen[0] == none {
+		return false
+	}
+	return l.allAt(seen[0]) && len(slices.Compact(l.cellsOf(clocks))) > 1 ||
+		l.hasWrittenTimes() && l.isStoredClock(clocks) && len(slices.Compact(slices.Sorted(slices.Values(seen)))) <= 2
+}
+
+func (l *layout) hasWrittenTimes() bool {
+	return l.times.parser.format.unit() == 0 && l.times.parser.format != excelDays
+}
+
+func isZoned(cell string) bool {
+	w, ok := scanWritten(cell)
+	return ok && w.zoned
+}
+
+func (l *layout) hasOnlyMidnights() bool { return l.allAt(0) }
+
+func (l *layout) allAt(clock int64) bool {
+	return l.nearlyAll(l.timeColumn, func(cell string) bool { return l.clockOf(cell) == clock })
+}
+
+// clockOf returns the time of day in a cell of the time column, or none.
+func (l *layout) clockOf(cell string) int64 {
+	if l.hasWrittenTimes() {
+		if w, ok := scanWritten(cell); ok {
+			return int64(w.clock)
 		}
 		return none
 	}
-	allAt := func(clock int64) bool {
-		return clock != none && l.nearlyAll(l.timeColumn, func(cell string) bool { return clockOf(cell) == clock })
+	parser := l.times.parser
+	if at, err := parser.parse(cell); err == nil {
+		return at.nanos - dateOf(at.nanos)
 	}
-	times := l.cellsOf(l.timeColumn)
-	return allAt(0) || len(times) > 0 && allAt(clockOf(times[0])) && len(slices.Compact(l.cellsOf(clocks))) > 1
+	return none
 }
 
 // countsRows reports whether the first column has no name and counts up from 0 or 1, as data frames write it.

@@ -28,7 +28,9 @@ type rowStream interface {
 type storedColumn struct {
 	// numeric cells have no decimal mark to doubt.
 	numeric bool
-	use     storedUse
+	// clock means that its type is a time of day.
+	clock bool
+	use   storedUse
 }
 
 // storedUse is set for a column that is left out unless a flag names it.
@@ -45,6 +47,10 @@ func (l *layout) isStoredNumber(column int) bool {
 	return column < len(l.stored) && l.stored[column].numeric
 }
 
+func (l *layout) isStoredClock(column int) bool {
+	return column < len(l.stored) && l.stored[column].clock
+}
+
 // setAside follows the flags' claims.
 func (l *layout) setAside(o *Options, ignored []int) error {
 	for i := range l.stored {
@@ -52,6 +58,8 @@ func (l *layout) setAside(o *Options, ignored []int) error {
 		case stored.use == 0:
 		case l.taken[i] && stored.use == unreadable && !slices.Contains(ignored, i):
 			return fmt.Errorf("%s holds neither text, numbers nor times", l.describe(i))
+		case !l.taken[i] && stored.use == unreadable && bearsOnReadings(l.names[i]):
+			return fmt.Errorf("%s holds neither text, numbers nor times; write it as one of those, or pass --ignore-column %s", l.describe(i), l.flagFor(i))
 		case l.taken[i]:
 			stored.use = 0
 		default:

@@ -38,12 +38,17 @@ func wordsOf(name string) []string {
 func (l *layout) timeText(cells []string) string {
 	text := cells[l.timeColumn]
 	if l.clockColumn != none {
-		text += " " + cells[l.clockColumn]
+		text = withClock(text, cells[l.clockColumn])
 	}
 	if l.suffixColumn != none {
 		text += " " + cells[l.suffixColumn]
 	}
 	return text
+}
+
+// withClock also takes a date that is spelt as its midnight, as data frames keep dates.
+func withClock(date, clock string) string {
+	return strings.TrimSuffix(strings.TrimSuffix(date, "T00:00:00"), " 00:00:00") + " " + clock
 }
 
 // readTime reads the time of a row or, if it is a whole day, of one slot.
@@ -59,7 +64,7 @@ func (l *layout) readTime(at *moment, cells []string, slot string) (err error) {
 		*at, err = l.times.numbered(l.sourceOf(cells), cells[l.timeColumn], cells[l.clockColumn], filled)
 		return err
 	case l.slotted:
-		return l.times.read(at, cells[l.timeColumn]+" "+slot)
+		return l.times.read(at, withClock(cells[l.timeColumn], slot))
 	case l.suffixColumn != none && cells[l.suffixColumn] == "":
 		return fmt.Errorf("%s, which completes the time, is empty", l.describe(l.suffixColumn))
 	case l.suffixColumn != none && hasOddMinutes(cells[l.suffixColumn]):
