@@ -1,10 +1,13 @@
 package csvimport
 
 import (
+	"errors"
 	"io"
 	"strings"
 	"testing"
 	"time"
+
+	"meterline/internal/lab/knownbug"
 )
 
 // checkOutcome takes a want that begins with ! for part of a refusal.
@@ -109,4 +112,17 @@ func TestFoldersThatAreNamedLikeTimes(t *testing.T) {
 		got, err := readText(t, strings.NewReader("meter,date,value\n1,"+c.at+",5\n"), Options{Folders: FoldersOf("/lake/" + c.folder + "/part.csv")})
 		checkOutcome(t, c.folder, got, err, c.want)
 	}
+}
+
+func TestKnownBugNumberedFoldersNamedLikeTimesReplaceEachOther(t *testing.T) {
+	read := func(folder string) (string, error) {
+		return readText(t, strings.NewReader("meter,time,value\n1,2026-01-05T10:00:00Z,5\n"), Options{Folders: FoldersOf("/lake/" + folder + "/part.csv")})
+	}
+	first, firstErr := read("period=1")
+	second, secondErr := read("period=2")
+	var symptom error
+	if firstErr == nil && secondErr == nil && first == second {
+		symptom = errors.New("both folders give " + first)
+	}
+	knownbug.Shows(t, symptom)
 }
