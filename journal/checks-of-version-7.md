@@ -26,11 +26,39 @@ Not tried by any: wrong clocks, full disks, couriers, JDBC, ADBC, and releases b
 
 ## Testers of the fixes
 
-TESTERS
+Three more models each had about 25 minutes to read some fixes and break them.
+
+| part | found | held |
+|---|---|---|
+| Backups, restores and the upgrade | Four bugs, three of them made by the fixes. All are mended. | 59 restores under faults, eight upgrades with mixed releases, three full stops, and damage to each kind of file |
+| Answers and exchanges | Four: a held `WITH` doubled a join, `purge` left an exchange's channel, and a partial followed query failed as busy, which are mended; and a deleted feeder's exchange marks its namesake, which is open | About 600 queries by attribute, 84,000 rows in two windows, 149 rounds of pulls, and five fault runs |
+| Files, holds, zones, Python and SQL | Six in `import` and files of attributes, two of them made by the fixes; and two cases of false zeros, of which one is open | 189 Parquet files, 7,167 windows, five presplits, twelve ways for Python to exit, and 17 wide statements |
+
+**No tester has met the mends of those finds,** nor the fixes of pacing, host names, ignored tags, pins at closing and totals' memory. None overloaded the followed copies.
+
+**Their leads that are still open.**
+
+- Folders such as `line=L2` or `submeter=2` above a column `kwh` replace each other's readings with only a note. One named `timezone=` is left out.
+- A float32 column of Unix times is taken, though it is rounded to 128 s. A null feeder below a filled one in Parquet is refused as merged cells, which 0.6.0 took.
+- One id with different attributes on two feeders fails any join that reads that attribute, even if a condition rules that meter out.
+- An exchange outlasts all its meter's readings if the last go by a delete whose times spare it.
+- With `Patience` of 300 ms and two keepers paused, three owed followed queries failed as busy.
+- A delete by meter looks for a restore only beforehand, so if it stalls, it could take what a later restore has brought. Only read.
+- Partial backups prune nothing, so a place that fills meanwhile may have no way to be freed. Only read.
 
 ## The whole suite
 
-SUITE
+| commit | result |
+|---|---|
+| 6b0e6e2e | One data race, in a test that set its model's fields beside a hedged scan. It was stopped in the last stage. |
+| 22b2ab0f | One test still named version 5. All else passed. |
+| 35b255a2, 5f644bdb | Stopped early, as each was known to fail: the known issues named a test that had gone, and a simulated client never learned the cluster's version. |
+| 24459094 | One story still had the old hold. It was stopped there, with the disk nearly full. |
+| 2c15c46d | Ten tests of separate clusters failed their first write within the same 13 s. A stall of the shared disk is inferred, and not measured. Two tests had the old hold or an undisputed copy, and one let the balancer move a keeper. One showed [a real hang](bugs/excerpts-maker-waits-for-the-disk-in-its-turn.md). |
+
+**A rolling upgrade from 4dd2912e** passed on seed 1, at 2b0f21cc. On seed 2, at 9433f4fc, 1,955 owed calls failed, and nothing else. They began before any node was upgraded, at a load of 300, so starvation is inferred. It has not been run on quiet cores.
+
+**The scripts of the burst have not passed on the landed code.** Two passed once just before, and then could not tell, or failed, on busy cores. The sudden outage's could not tell for either release.
 
 ## The independent checks
 

@@ -38,7 +38,7 @@ func (s *outageSearch) noteTrend(series keys.Series, t *trend, first int64) erro
 	if t.Falls && s.fallen+len(s.falling) < maxFallen {
 		s.falling = append(s.falling, openSeries{Series: series})
 	}
-	if t.AtZero && first < s.increase.To && s.increase.From > keys.MinTime {
+	if t.AtZero && first <= s.increase.To && s.increase.From > keys.MinTime {
 		s.atZero = append(s.atZero, openSeries{Series: series})
 	}
 	if len(s.falling)+len(s.atZero) < seriesPerLook {
