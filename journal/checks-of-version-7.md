@@ -4,7 +4,7 @@ What was run while version 7 was made. Each bug's own runs are in its file under
 
 ## Testers of 0.6.0
 
-Three models that had not written the code each had three cores for 45 minutes, at commit 4dd2912e.
+Three models that had not written the code each had three cores for about 40 minutes, at commit 4dd2912e.
 
 | part | found | held |
 |---|---|---|
@@ -26,7 +26,7 @@ Not tried by any: wrong clocks, full disks, couriers, JDBC, ADBC, and releases b
 
 ## Testers of the fixes
 
-Three more models each had about 25 minutes to read some fixes and break them.
+Three more models each took 15 to 25 minutes to read some fixes and break them.
 
 | part | found | held |
 |---|---|---|
