@@ -32,7 +32,7 @@ Three more models each took 15 to 25 minutes to read some fixes and break them.
 |---|---|---|
 | Backups, restores and the upgrade | Four bugs, three of them made by the fixes. All are mended. | 59 restores under faults, eight upgrades with mixed releases, three full stops, and damage to each kind of file |
 | Answers and exchanges | Four: a held `WITH` doubled a join, `purge` left an exchange's channel, and a partial followed query failed as busy, which are mended; and a deleted feeder's exchange marks its namesake, which is open | About 600 queries by attribute, 84,000 rows in two windows, 149 rounds of pulls, and five fault runs |
-| Files, holds, zones, Python and SQL | Six in `import` and files of attributes, two of them made by the fixes; and two cases of false zeros, of which one is open | 189 Parquet files, 7,167 windows, five presplits, twelve ways for Python to exit, and 17 wide statements |
+| Files, holds, zones, Python and SQL | Six in `import` and files of attributes, two of them made by the fixes, and all mended but for numbered folders; and two cases of false zeros, of which one is open | 189 Parquet files, 7,167 windows, five presplits, twelve ways for Python to exit, and 17 wide statements |
 
 **No tester has met the mends of those finds,** nor the fixes of pacing, host names, ignored tags, pins at closing and totals' memory. None overloaded the followed copies.
 
@@ -56,7 +56,7 @@ Three more models each took 15 to 25 minutes to read some fixes and break them.
 | 24459094 | One story still had the old hold. It was stopped there, with the disk nearly full. |
 | 2c15c46d | Ten tests of separate clusters failed their first write within the same 13 s. A stall of the shared disk is inferred, and not measured. Two tests had the old hold or an undisputed copy, and one let the balancer move a keeper. One showed [a real hang](bugs/excerpts-maker-waits-for-the-disk-in-its-turn.md). |
 
-**A rolling upgrade from 4dd2912e** passed on seed 1, at 2b0f21cc. On seed 2, at 9433f4fc, 1,955 owed calls failed, and nothing else. They began before any node was upgraded, at a load of 300, so starvation is inferred. It has not been run on quiet cores.
+**A rolling upgrade from 4dd2912e** passed on seed 1, at 2b0f21cc. On seed 2, at 9433f4fc, 1,955 owed calls failed, and nothing else. They began before any node was upgraded, at a load of 300, so starvation is inferred. On four cores apart from the suite's, seed 2 passed with these fixes: 30 replacements, and none of 63,905 owed calls failed.
 
 **The scripts of the burst have not passed on the landed code.** Two passed once just before, and then could not tell, or failed, on busy cores. The sudden outage's could not tell for either release.
 
