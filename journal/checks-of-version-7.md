@@ -58,6 +58,8 @@ Three more models each took 15 to 25 minutes to read some fixes and break them.
 
 **A rolling upgrade from 4dd2912e** passed on seed 1, at 2b0f21cc. On seed 2, at 9433f4fc, 1,955 owed calls failed, and nothing else. They began before any node was upgraded, at a load of 300, so starvation is inferred. On four cores apart from the suite's, seed 2 passed with these fixes: 30 replacements, and none of 63,905 owed calls failed.
 
+**The scripts of the mended bugs,** 60 of them and their 60 controls, passed with all these fixes in, on four cores.
+
 **The scripts of the burst have not passed on the landed code.** Two passed once just before, and then could not tell, or failed, on busy cores. The sudden outage's could not tell for either release.
 
 ## The independent checks
