@@ -56,7 +56,7 @@ func (c *clerk) abandonLoad(ctx context.Context, row attribute.Row) (deliver fun
 				c.resend(m.self.Addr, held[0])
 			}
 		})
-		time.Sleep(300 * time.Millisecond)
+		time.Sleep(2 * time.Second) // past their deadline, so that they do not land between the two listings of a check
 	}
 }
 
