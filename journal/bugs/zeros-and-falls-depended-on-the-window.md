@@ -41,5 +41,4 @@ Zeros from a meter's very first reading had been forgotten, and were 42 of the 5
 The data had just been written, and the medians were two to five times those. The time for registers that are never used grows with their history, which was not measured beyond a year.
 
 **What a tester of the fix found.** A register at zero was followed only if its first reading in the margins lay before the window's end. One that lay just at the end closes a step over the whole window, which was a measured 0 again.
-`TestFalseZerosAreEstimatedThoughAnOutageEndsWithTheWindow` shows that mended. Still open, and not attempted: with undeclared ids, an answer by feeder does not look for earlier use on the id's other feeders (`lanesOf` in `query/outages.go`).
-`TestKnownBugFalseZerosAreMeasuredOnAnUndeclaredIDsNewFeeder` shows it.
+`TestFalseZerosAreEstimatedThoughAnOutageEndsWithTheWindow` shows that mended. Another find, [zeros on a new feeder](false-zeros-were-measured-on-a-new-feeder.md), was mended later.

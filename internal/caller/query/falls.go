@@ -33,18 +33,24 @@ func (t *trend) add(part *digest.Trend, edges digest.Edges) {
 	t.begun, t.Cut, t.Last = true, part.Cut, part.Last
 }
 
-// noteTrend takes a series whose first reading in the margins is at some time.
-func (s *outageSearch) noteTrend(series keys.Series, t *trend, first int64) error {
+func (s *outageSearch) noteTrend(series keys.Series, t *trend) error {
 	if t.Falls && s.fallen+len(s.falling) < maxFallen {
 		s.falling = append(s.falling, openSeries{Series: series})
 	}
-	if t.AtZero && first <= s.increase.To && s.increase.From > keys.MinTime {
+	if t.AtZero {
 		s.atZero = append(s.atZero, openSeries{Series: series})
 	}
 	if len(s.falling)+len(s.atZero) < seriesPerLook {
 		return nil
 	}
 	return s.followTrends()
+}
+
+// noteArrival takes a step that may lead from the window to another feeder beyond the margins. No trend says whether that begins at zero.
+func (s *outageSearch) noteArrival(each *step) {
+	if spec := s.increase.Digest; !spec.Falls.IsZero() && spec.HasUniqueIDs() && each.from.lane != each.to.lane && each.to.time >= s.later[0].to {
+		s.atZero = append(s.atZero, openSeries{Series: each.to.lane})
+	}
 }
 
 // followTrends makes those so far Far.
@@ -65,7 +71,10 @@ func (s *outageSearch) followTrends() error {
 	if err == nil && !s.later[1].empty() {
 		_, err = s.findUse(unused, s.later)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return s.findUseElsewhere(atZero)
 }
 
 // findUse takes the series of each register that is at zero, or none if its feeders are not known. It returns those that read above zero in none of some stretches.

@@ -47,6 +47,9 @@ type outageSearch struct {
 	// falling and atZero have yet to be followed. fallen counts the series that are Far for a fall.
 	falling, atZero []openSeries
 	fallen          int
+	// uses are those of the registers at zero on other feeders, and take usedBytes.
+	uses      []useElsewhere
+	usedBytes int
 	// unfilled is what restores have yet to write of the keys that have been looked into.
 	unfilled []keys.Selection
 }
@@ -82,6 +85,9 @@ func (r *run) findOutages(increase *read.Request) error {
 	if err == nil {
 		err = s.scout()
 	}
+	if err == nil {
+		err = s.setUses()
+	}
 	for set := range s.bytes {
 		slices.Sort(set.Keys)
 	}
@@ -103,7 +109,7 @@ func (s *outageSearch) scout() error {
 	back, ahead := !s.earlier[1].empty(), !s.later[1].empty()
 	spec.Outages.SoughtBefore, spec.Outages.SoughtAfter = back, ahead
 	ends := &digest.Spec{Kind: digest.Ends, Window: spec.Window, Increase: true, Present: spec.Present}
-	if !spec.Falls.IsZero() && (back || ahead) {
+	if !spec.Falls.IsZero() && (back || ahead) || s.seeksUseElsewhere() {
 		ends.Falls, ends.Rules, ends.Resets = spec.Falls, spec.Rules, spec.Resets
 	}
 	switch {
@@ -139,7 +145,7 @@ func (s *outageSearch) scout() error {
 			trend.add(&rows.Digested().Trend, rows.Digested().Edges)
 			exchanges.take(rows.Digested())
 		}
-		if err := cmp.Or(exchanges.meet(series), s.noteTrend(series, &trend, times.from)); err != nil {
+		if err := cmp.Or(exchanges.meet(series), s.noteTrend(series, &trend)); err != nil {
 			return err
 		}
 		names.add(series)

@@ -94,6 +94,7 @@ func (s *outageSearch) findReaches() error {
 	for _, each := range steps {
 		own := each.to.lane
 		s.stopAtRestores(&each)
+		s.noteArrival(&each)
 		r.Far.Reach[own.Meter] = cmp.Or(r.Far.Reach[own.Meter], each.reach).With(each.reach)
 		named := len(r.Far.Series)
 		for _, f := range readings[s.registerOf(own)] {

@@ -74,6 +74,9 @@ func (b *Builder) beginEnds() {
 	e.lookout, e.inMargins, b.from, b.to = timeline.Period{From: b.from, To: b.to}, false, max(b.from, from), min(b.to, to)
 	const near = estimator.Margin + estimator.FallMargin
 	if e.watch = (fallWatch{early: timeline.After(from, near), late: timeline.Before(to, near), margin: timeline.Period{From: from, To: w.From}}); !b.spec.Falls.IsZero() {
+		if from == keys.MinTime {
+			e.watch.margin.To = from // it has no earlier margin, so only its first reading counts
+		}
 		declared := b.spec.DeclarationOf(string(b.series))
 		e.watch.watches = declared.RisesOnly()
 	}

@@ -76,12 +76,16 @@ func (s *Spec) checkRules() error {
 	if !slices.IsSortedFunc(s.Exchanges.List, compareExchanges) {
 		return errors.New("the exchanges are out of order")
 	}
+	if uses, _ := s.Uses.Get(); !slices.IsSortedFunc(uses.List, CompareUses) {
+		return errors.New("the uses are out of order")
+	}
 	return nil
 }
 
 // DeclarationOf returns all that is declared of a series.
 func (s *Spec) DeclarationOf(series string) (d estimator.Declaration) {
-	if d.Exchanges = exchangesOf(s.Exchanges.List, series); len(s.Rules) == 0 {
+	uses, _ := s.Uses.Get()
+	if d.Exchanges, d.UsedElsewhere = exchangesOf(s.Exchanges.List, series), uses.of(series); len(s.Rules) == 0 {
 		return d
 	}
 	rule, _ := inForce(s.Rules, series)

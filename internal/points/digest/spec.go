@@ -17,7 +17,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple Spec Window Buckets Shift Outages SeriesSet Rule Exchanges Steps Bound Flanks Labels
+//msgp:tuple Spec Window Buckets Shift Outages SeriesSet Rule Exchanges Steps Bound Flanks Labels Uses Use
 //msgp:replace declared.Kind with:string
 //msgp:replace declared.IDs with:uint8
 //msgp:limit arrays:65536
@@ -127,6 +127,22 @@ type Spec struct {
 	Falls format.Field[format.V7, Understood]
 	// AboveZero has Fringes take no other values for readings.
 	AboveZero format.Field[format.V7, Understood]
+	// Uses has an increase mark the zeros of registers that were in use on feeders which it does not add up with theirs.
+	Uses format.Field[format.V7, Uses]
+}
+
+// Uses says when some series' meters read above zero on other feeders.
+type Uses struct {
+	// List ascends by series and time.
+	List []Use
+	// All says that they were too many to list, so that any series may have.
+	All bool
+}
+
+// Use is one such time.
+type Use struct {
+	Series string
+	Time   int64
 }
 
 // Labels gives some meters a number each.

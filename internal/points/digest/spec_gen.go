@@ -1204,6 +1204,132 @@ func (z Understood) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Use) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Series)
+	o = msgp.AppendInt64(o, z.Time)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Use) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Series, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Series")
+		return
+	}
+	z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Time")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Use) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Series) + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Uses) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.List)))
+	for za0001 := range z.List {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, z.List[za0001].Series)
+		o = msgp.AppendInt64(o, z.List[za0001].Time)
+	}
+	o = msgp.AppendBool(o, z.All)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Uses) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "List")
+		return
+	}
+	if zb0002 > z3dbb57c7limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.List) >= int(zb0002) {
+		z.List = (z.List)[:zb0002]
+	} else {
+		z.List = make([]Use, zb0002)
+	}
+	for za0001 := range z.List {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "List", za0001)
+			return
+		}
+		if zb0003 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+			return
+		}
+		z.List[za0001].Series, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "List", za0001, "Series")
+			return
+		}
+		z.List[za0001].Time, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "List", za0001, "Time")
+			return
+		}
+	}
+	z.All, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "All")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Uses) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.List {
+		s += 1 + msgp.StringPrefixSize + len(z.List[za0001].Series) + msgp.Int64Size
+	}
+	s += msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Window) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -1663,10 +1789,10 @@ type plainSpec Spec
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Spec) MarshalMsg(b []byte) ([]byte, error) {
-	if z.Extras.IsZero() && z.Coverage.IsZero() && z.Valid.IsZero() && z.Present.IsZero() && z.Labels.IsZero() && z.Lapses.IsZero() && z.Falls.IsZero() && z.AboveZero.IsZero() {
+	if z.Extras.IsZero() && z.Coverage.IsZero() && z.Valid.IsZero() && z.Present.IsZero() && z.Labels.IsZero() && z.Lapses.IsZero() && z.Falls.IsZero() && z.AboveZero.IsZero() && z.Uses.IsZero() {
 		return (*plainSpec)(z).MarshalMsg(b)
 	}
-	return format.AppendExtended(b, (*plainSpec)(z), format.SlotOf(&z.Extras), format.SlotOf(&z.Coverage), format.SlotOf(&z.Valid), format.SlotOf(&z.Present), format.SlotOf(&z.Labels), format.SlotOf(&z.Lapses), format.SlotOf(&z.Falls), format.SlotOf(&z.AboveZero))
+	return format.AppendExtended(b, (*plainSpec)(z), format.SlotOf(&z.Extras), format.SlotOf(&z.Coverage), format.SlotOf(&z.Valid), format.SlotOf(&z.Present), format.SlotOf(&z.Labels), format.SlotOf(&z.Lapses), format.SlotOf(&z.Falls), format.SlotOf(&z.AboveZero), format.SlotOf(&z.Uses))
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
@@ -1680,13 +1806,14 @@ func (z *Spec) UnmarshalMsg(b []byte) ([]byte, error) {
 	z.Lapses = unset.Lapses
 	z.Falls = unset.Falls
 	z.AboveZero = unset.AboveZero
+	z.Uses = unset.Uses
 	if !format.IsExtended(b) {
 		return (*plainSpec)(z).UnmarshalMsg(b)
 	}
-	return format.ReadExtended(b, (*plainSpec)(z), format.SlotOf(&z.Extras), format.SlotOf(&z.Coverage), format.SlotOf(&z.Valid), format.SlotOf(&z.Present), format.SlotOf(&z.Labels), format.SlotOf(&z.Lapses), format.SlotOf(&z.Falls), format.SlotOf(&z.AboveZero))
+	return format.ReadExtended(b, (*plainSpec)(z), format.SlotOf(&z.Extras), format.SlotOf(&z.Coverage), format.SlotOf(&z.Valid), format.SlotOf(&z.Present), format.SlotOf(&z.Labels), format.SlotOf(&z.Lapses), format.SlotOf(&z.Falls), format.SlotOf(&z.AboveZero), format.SlotOf(&z.Uses))
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Spec) Msgsize() int {
-	return format.SizeExtended((*plainSpec)(z), format.SlotOf(&z.Extras), format.SlotOf(&z.Coverage), format.SlotOf(&z.Valid), format.SlotOf(&z.Present), format.SlotOf(&z.Labels), format.SlotOf(&z.Lapses), format.SlotOf(&z.Falls), format.SlotOf(&z.AboveZero))
+	return format.SizeExtended((*plainSpec)(z), format.SlotOf(&z.Extras), format.SlotOf(&z.Coverage), format.SlotOf(&z.Valid), format.SlotOf(&z.Present), format.SlotOf(&z.Labels), format.SlotOf(&z.Lapses), format.SlotOf(&z.Falls), format.SlotOf(&z.AboveZero), format.SlotOf(&z.Uses))
 }

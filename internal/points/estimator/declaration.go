@@ -17,6 +17,8 @@ type Declaration struct {
 	// Resets is nil unless it is a counter. exchanges ascend by time.
 	Resets    Schedule
 	Exchanges []Exchange
+	// UsedElsewhere ascends, and has times at which its meter may have read above zero on another feeder.
+	UsedElsewhere []int64
 }
 
 // Schedule is the times at which a counter is reset.
@@ -42,6 +44,10 @@ func (d *Declaration) Join(other *Declaration) {
 			all = slices.Insert(all, at, e)
 		}
 	}
+	used := d.UsedElsewhere
+	if !slices.Equal(used, other.UsedElsewhere) {
+		used = slices.Compact(slices.Sorted(slices.Values(slices.Concat(used, other.UsedElsewhere))))
+	}
 	*d = *other
-	d.Exchanges = all
+	d.Exchanges, d.UsedElsewhere = all, used
 }

@@ -45,11 +45,19 @@ func (d *Declaration) EstimateZeros(a *Account, read run.Points, earlier LastUse
 				use = LastUse{read.Times[next], true}
 			}
 		}
-		if use.known && use.time < a.Times[i] && !slices.ContainsFunc(d.exchangesIn(use.time, a.Times[i+1]), beginsAtZero) {
+		if n, _ := slices.BinarySearch(d.UsedElsewhere, a.Times[i+1]); n > 0 && (!use.known || use.time < d.UsedElsewhere[n-1]) {
+			use = LastUse{d.UsedElsewhere[n-1], true}
+		}
+		if use.known && use.time < a.Times[i+1] && !d.IsAtZeroSince(use.time, a.Times[i+1]) {
 			a.Verdicts = a.everyVerdict()
 			a.Verdicts[i].Estimated = true
 		}
 	}
+}
+
+// IsAtZeroSince reports whether the register has been exchanged for one at zero between two times.
+func (d *Declaration) IsAtZeroSince(from, to int64) bool {
+	return slices.ContainsFunc(d.exchangesIn(from, to), beginsAtZero)
 }
 
 func beginsAtZero(e Exchange) bool { return e.Initial == 0 }
