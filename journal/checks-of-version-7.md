@@ -57,6 +57,7 @@ Three more models each took 15 to 25 minutes to read some fixes and break them.
 | 2c15c46d | Ten tests of separate clusters failed their first write within the same 13 s. A stall of the shared disk is inferred, and not measured. Two tests had the old hold or an undisputed copy, and one let the balancer move a keeper. One showed [a real hang](bugs/excerpts-maker-waits-for-the-disk-in-its-turn.md). |
 | 3e0ab3d | Passed, in 1,037 s on 28 cores. |
 | 1281fe9 | One test failed, and the run was stopped. `TestTheIndexHasEveryRowOfALoadThatDiesDuringADelete` compares two listings, and a load that nobody had acknowledged landed between them: a third listing agreed with the second. It failed 8 runs of 449 with a pause of 300 ms after the delivery, and none of 212 with a pause past the write's deadline. Why the write takes that long is not known, and nobody else has reviewed the change. |
+| b053692 | Passed, in 834 s on 32 cores, and again in 862 s. |
 
 **A rolling upgrade from 4dd2912e** passed on seed 1, at 2b0f21cc. On seed 2, at 9433f4fc, 1,955 owed calls failed, and nothing else. They began before any node was upgraded, at a load of 300, so starvation is inferred. On four cores apart from the suite's, seed 2 passed with these fixes: 30 replacements, and none of 63,905 owed calls failed.
 
