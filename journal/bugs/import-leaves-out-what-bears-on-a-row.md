@@ -15,4 +15,4 @@
 
 **Wrong guesses.** Refusing `NULL` broke databases' exports. Asking about a TIME column beside Unix times refused files that CSV takes. The existing tests caught both.
 
-**Left.** A folder's number, as in `period=2`, is not compared with times that are not midnights: `TestKnownBugNumberedFoldersNamedLikeTimesReplaceEachOther`.
+A folder's number, as in `period=2`, was [mended later](numbered-folders-replace-each-other.md).

@@ -1,13 +1,10 @@
 package csvimport
 
 import (
-	"errors"
 	"io"
 	"strings"
 	"testing"
 	"time"
-
-	"meterline/internal/lab/knownbug"
 )
 
 // checkOutcome takes a want that begins with ! for part of a refusal.
@@ -114,15 +111,26 @@ func TestFoldersThatAreNamedLikeTimes(t *testing.T) {
 	}
 }
 
-func TestKnownBugNumberedFoldersNamedLikeTimesReplaceEachOther(t *testing.T) {
-	read := func(folder string) (string, error) {
-		return readText(t, strings.NewReader("meter,time,value\n1,2026-01-05T10:00:00Z,5\n"), Options{Folders: FoldersOf("/lake/" + folder + "/part.csv")})
+func TestFoldersThatMayNumberTariffsDoNotReplaceEachOther(t *testing.T) {
+	read := func(folder, column string, o Options) (string, error) {
+		o.Folders = FoldersOf("/lake/" + folder + "/part.csv")
+		return readText(t, strings.NewReader("meter,time,"+column+"\n1,2026-01-05T10:00:00Z,5\n"), o)
 	}
-	first, firstErr := read("period=1")
-	second, secondErr := read("period=2")
-	var symptom error
-	if firstErr == nil && secondErr == nil && first == second {
-		symptom = errors.New("both folders give " + first)
+	const at = " 2026-01-05T10:00:00 5"
+	for _, column := range []string{"value", "kwh"} {
+		for _, folder := range []string{"period=1", "period=2", "period=peak", "slot=3", "sp=21", "interval=15", "interval=1h", "time_of_use=2", "tariff_period=1", "day_type=2", "tou=1", "rate=2", "minute=15"} {
+			name, value, _ := strings.Cut(folder, "=")
+			got, err := read(folder, column, Options{})
+			checkOutcome(t, folder, got, err, "!--channel-column "+name)
+			got, err = read(folder, column, Options{IgnoreColumns: []string{name}})
+			checkOutcome(t, folder+", ignored", got, err, "/1/"+column+at)
+			if got, err = read(folder, column, Options{ChannelColumns: []string{name}}); err != nil || !strings.HasSuffix(got, value+at) {
+				t.Errorf("%s in the channel: got %s, %v", folder, got, err)
+			}
+		}
+		for _, folder := range []string{"hour=11", "minute=00", "settlement_period=21", "period=2026Q1", "period=202601", "date=20260105", "ts=1767607200", "interval_start=10:00", "day_of_week=1"} {
+			got, err := read(folder, column, Options{})
+			checkOutcome(t, folder, got, err, "/1/"+column+at)
+		}
 	}
-	knownbug.Shows(t, symptom)
 }
