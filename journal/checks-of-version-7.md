@@ -18,7 +18,7 @@ Not tried by any: wrong clocks, full disks, couriers, JDBC, ADBC, and releases b
 
 **Leads that are still open.**
 
-- A write that overlapped a change between unique and undeclared ids went by neither rule, for six readings in two runs. See `amend` in `settle/pay.go`, and `goBy` in `write/twins.go`, which does not ask for `Everywhere`.
+- A write that overlapped a change between unique and undeclared ids went by neither rule, for six readings in two runs. That has [since been mended](bugs/a-write-went-by-neither-rule-of-ids.md).
 - In one unbroken storm, often with three nodes down, a write with no feeder failed for 100 s. It was not traced.
 - An exchange that was declared with ids per feeder on the empty feeder, and whose readings then moved, is ignored without a mark once ids are per feeder again: 892 kWh for 744, seen once.
 - `declare ignored-tags` looks and then acts with no fence, as the change of ids did. Only read.

@@ -131,7 +131,12 @@ func (d Declarer) spreadState(read setting.State, tell func(settle.Cluster, turn
 	}
 	rule := turns.Rule{Version: read.Version, IDs: facts.IDs}
 	_ = rule.Compares.Set(d.Reached, true) // until that can be set, only an earlier program leaves ids per feeder
-	err = tell(d.Cluster, rule)
+	if coming := rule; coming.Announced.Set(d.Reached, true) == nil {
+		err = settle.Announce(d.Cluster, coming)
+	}
+	if err == nil {
+		err = tell(d.Cluster, rule)
+	}
 	if later, ok := errors.AsType[settle.Outranked](err); ok {
 		return 0, d.outrank(later.Version)
 	}

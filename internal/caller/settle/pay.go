@@ -99,7 +99,8 @@ func (p *payer) payInSlices() error {
 
 func (p *payer) paySlice() error {
 	slices.Reverse(p.readings)
-	if err := p.amend(); err != nil {
+	// If a loss or an upgrade has come amid the change of ids, others may have the next rule already. That must not keep it from this range.
+	if err := p.amend(); err != nil && (!p.job.Ending || !errors.Is(err, errRuleDiffers)) {
 		return err
 	}
 	unnamed := slices.DeleteFunc(p.readings, func(r Reading) bool { return !slices.Contains(p.joined[r.Meter], "") })

@@ -26,6 +26,18 @@ func Spread(c Cluster, rule turns.Rule) error { return spread(c, rule, true) }
 // Finish is Spread, but has no turn taken anew if the rule is everywhere already.
 func Finish(c Cluster, rule turns.Rule) error { return spread(c, rule, false) }
 
+// Announce comes before those, for a rule that is Announced. If it ends unique ids, every range first pays what it owes by them.
+func Announce(c Cluster, rule turns.Rule) error {
+	if rule.IDs == declared.IDsUnique {
+		return nil
+	}
+	held, err := tellRule(c, rule, []keys.Span{turns.LastToHear})
+	if err == nil && held.IDs == declared.IDsUnique {
+		_, err = tellRule(c, rule, []keys.Span{keys.NamedFeeders})
+	}
+	return err
+}
+
 // The directory's first range hears of its start and of its end, so that its leader can finish one that was given up.
 func spread(c Cluster, rule turns.Rule, anew bool) error {
 	first := []keys.Span{turns.LastToHear}
@@ -48,6 +60,8 @@ func tellRule(c Cluster, rule turns.Rule, groups ...[]keys.Span) (held turns.Rul
 	request := protocol.EraseRequest{Note: "ids are " + rule.IDs.String(), Rule: &rule}
 	if rule.Everywhere {
 		request.Note = "every range has been told"
+	} else if !rule.Announced.IsZero() {
+		request.Note = "ids are to be " + rule.IDs.String()
 	}
 	for _, request.Spans = range groups {
 		told := send(c, request)

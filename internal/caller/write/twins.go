@@ -31,8 +31,8 @@ type twins struct {
 	expected *declared.IDs
 	// unconfirmed is the rule from before any point was sent, until it is known to have lasted.
 	unconfirmed *turns.Rule
-	// ruled says that the ids decide what is saved.
-	ruled bool
+	// ruled says that the ids decide what is saved, and differ that twins have different values.
+	ruled, differ bool
 	// layers is how many the write is to go in, or zero. fewRounds is set by InFewRounds.
 	layers    int32
 	fewRounds bool
@@ -63,7 +63,7 @@ func (t *twins) inspect(points *batch.Builder) {
 		_, _, value := points.Point(i)
 		other, seen := values[key]
 		if probe, values[key] = i, math.Float64bits(value); seen && other != values[key] && t.rounds.restore == 0 {
-			t.ruled = true
+			t.differ = true
 			break
 		}
 	}
@@ -73,9 +73,24 @@ func (t *twins) inspect(points *batch.Builder) {
 	if _, count, moves := layersOf(points); moves > fewMoves {
 		t.layers = count
 	}
-	if t.probes == nil && (t.ruled || t.layers > 0) {
+	switch {
+	case t.differ:
+		t.ruled, t.probes = true, withTwins(t.probes, points)
+	case t.probes == nil && t.layers > 0:
 		t.probes = points.Subset(func(i int) bool { return i == probe })
 	}
+}
+
+// withTwins adds those of some points to any probes. The range of each pays for it by its own rule.
+func withTwins(probes, points *batch.Builder) *batch.Builder {
+	all := new(batch.Builder)
+	for i := 0; probes != nil && i < probes.Len(); i++ {
+		all.Add(probes.Point(i))
+	}
+	for i := range mayBeTwins(points) {
+		all.Add(points.Point(i))
+	}
+	return all
 }
 
 func (t *twins) ask() {
@@ -107,7 +122,7 @@ func (t *twins) step(maySend bool) (over bool) {
 	t.close()
 	latest := slices.MaxFunc(asking.rules, func(a, b turns.Rule) int { return cmp.Compare(a.Version, b.Version) })
 	switch {
-	case slices.ContainsFunc(asking.rules, t.unexpected) || t.unconfirmed != nil && (latest.Version != t.unconfirmed.Version || latest.IDs != t.unconfirmed.IDs):
+	case slices.ContainsFunc(asking.rules, t.unexpected) || t.differ && areChanging(asking.rules) || t.unconfirmed != nil && (latest.Version != t.unconfirmed.Version || latest.IDs != t.unconfirmed.IDs):
 		t.rounds.Fail(ErrIDsChange)
 	case t.unconfirmed != nil:
 		t.unconfirmed = nil
@@ -134,6 +149,12 @@ func (t *twins) goBy(rule turns.Rule) {
 // unexpected also holds of unique ids while payers pass no values on.
 func (t *twins) unexpected(rule turns.Rule) bool {
 	return t.expected != nil && (rule.IDs != *t.expected || rule.IDs == declared.IDsUnique && !rule.Everywhere)
+}
+
+// areChanging reports whether ids are unique in some ranges, while the payers of some pass no values on.
+func areChanging(rules []turns.Rule) bool {
+	return slices.ContainsFunc(rules, func(rule turns.Rule) bool { return rule.IDs == declared.IDsUnique }) &&
+		slices.ContainsFunc(rules, func(rule turns.Rule) bool { return !rule.Everywhere })
 }
 
 func (t *twins) explain(cause error) error {

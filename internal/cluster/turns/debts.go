@@ -145,6 +145,8 @@ type Job struct {
 	IDs   declared.IDs
 	// Amends says that ids are unique, and that every range takes turns by that. Until then another feeder's value may be the later.
 	Amends bool
+	// Ending says that the end of those has been announced.
+	Ending bool
 	Debts  []uint64
 	// Owed is the range's own part of those.
 	Owed       []Owed

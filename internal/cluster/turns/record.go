@@ -51,7 +51,12 @@ type Record struct {
 	Comparing format.Field[format.V5, Flag]
 	// ChangedBy is the last rule that changed the ids, unless that was before version 5.
 	ChangedBy format.Field[format.V5, Rule]
+	// AmendsBefore is the entry that announced the end of unique ids. Only earlier debts are paid to named feeders.
+	AmendsBefore format.Field[format.V7, Index]
 }
+
+// Index is a place in the log, as the value of a format.Field.
+type Index uint64
 
 // Flag is the value of a format.Field that need only be set.
 type Flag bool
@@ -75,6 +80,8 @@ type Rule struct {
 	// Compares has a range that leaves ids per feeder dispute a copy with another value, and not drop it.
 	// It may have been written after the admin looked for such copies, and be the later value.
 	Compares format.Field[format.V7, Flag]
+	// Announced says that the rule is yet to come. A range with unique ids then pays what it owes by those, while all others still take that.
+	Announced format.Field[format.V7, Flag]
 }
 
 // LastToHear picks the range that is told of a rule's end after all others: the directory's first.
@@ -226,6 +233,9 @@ func (r *Record) following(at whereabouts.Stamp, span keys.Span, rule Rule) *Rec
 		return r
 	}
 	next := r.edit()
+	if rule.Version > r.Rule.Version {
+		next.AmendsBefore = format.Field[format.V7, Index]{}
+	}
 	if next.Rule = rule; rule.IDs == declared.IDsPerFeeder {
 		next.Rows, next.Unsurveyed = nil, keys.Span{}
 		next.setDisputed(nil)

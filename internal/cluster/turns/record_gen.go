@@ -255,6 +255,34 @@ func (z Flag) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Index) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint64(o, uint64(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Index) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint64
+		zb0001, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Index(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Index) Msgsize() (s int) {
+	s = msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Onsets) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendArrayHeader(o, uint32(len(z)))
@@ -1669,10 +1697,10 @@ type plainRecord Record
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Record) MarshalMsg(b []byte) ([]byte, error) {
-	if z.Room.IsZero() && z.Disputes.IsZero() && z.UnsurveyedTimes.IsZero() && z.Comparing.IsZero() && z.ChangedBy.IsZero() {
+	if z.Room.IsZero() && z.Disputes.IsZero() && z.UnsurveyedTimes.IsZero() && z.Comparing.IsZero() && z.ChangedBy.IsZero() && z.AmendsBefore.IsZero() {
 		return (*plainRecord)(z).MarshalMsg(b)
 	}
-	return format.AppendExtended(b, (*plainRecord)(z), format.SlotOf(&z.Room), format.SlotOf(&z.Disputes), format.SlotOf(&z.UnsurveyedTimes), format.SlotOf(&z.Comparing), format.SlotOf(&z.ChangedBy))
+	return format.AppendExtended(b, (*plainRecord)(z), format.SlotOf(&z.Room), format.SlotOf(&z.Disputes), format.SlotOf(&z.UnsurveyedTimes), format.SlotOf(&z.Comparing), format.SlotOf(&z.ChangedBy), format.SlotOf(&z.AmendsBefore))
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
@@ -1683,15 +1711,16 @@ func (z *Record) UnmarshalMsg(b []byte) ([]byte, error) {
 	z.UnsurveyedTimes = unset.UnsurveyedTimes
 	z.Comparing = unset.Comparing
 	z.ChangedBy = unset.ChangedBy
+	z.AmendsBefore = unset.AmendsBefore
 	if !format.IsExtended(b) {
 		return (*plainRecord)(z).UnmarshalMsg(b)
 	}
-	return format.ReadExtended(b, (*plainRecord)(z), format.SlotOf(&z.Room), format.SlotOf(&z.Disputes), format.SlotOf(&z.UnsurveyedTimes), format.SlotOf(&z.Comparing), format.SlotOf(&z.ChangedBy))
+	return format.ReadExtended(b, (*plainRecord)(z), format.SlotOf(&z.Room), format.SlotOf(&z.Disputes), format.SlotOf(&z.UnsurveyedTimes), format.SlotOf(&z.Comparing), format.SlotOf(&z.ChangedBy), format.SlotOf(&z.AmendsBefore))
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Record) Msgsize() int {
-	return format.SizeExtended((*plainRecord)(z), format.SlotOf(&z.Room), format.SlotOf(&z.Disputes), format.SlotOf(&z.UnsurveyedTimes), format.SlotOf(&z.Comparing), format.SlotOf(&z.ChangedBy))
+	return format.SizeExtended((*plainRecord)(z), format.SlotOf(&z.Room), format.SlotOf(&z.Disputes), format.SlotOf(&z.UnsurveyedTimes), format.SlotOf(&z.Comparing), format.SlotOf(&z.ChangedBy), format.SlotOf(&z.AmendsBefore))
 }
 
 type plainRow Row
@@ -1721,24 +1750,27 @@ type plainRule Rule
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Rule) MarshalMsg(b []byte) ([]byte, error) {
-	if z.Compares.IsZero() {
+	if z.Compares.IsZero() && z.Announced.IsZero() {
 		return (*plainRule)(z).MarshalMsg(b)
 	}
-	return format.AppendExtended(b, (*plainRule)(z), format.SlotOf(&z.Compares))
+	return format.AppendExtended(b, (*plainRule)(z), format.SlotOf(&z.Compares), format.SlotOf(&z.Announced))
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *Rule) UnmarshalMsg(b []byte) ([]byte, error) {
 	var unset Rule
 	z.Compares = unset.Compares
+	z.Announced = unset.Announced
 	if !format.IsExtended(b) {
 		return (*plainRule)(z).UnmarshalMsg(b)
 	}
-	return format.ReadExtended(b, (*plainRule)(z), format.SlotOf(&z.Compares))
+	return format.ReadExtended(b, (*plainRule)(z), format.SlotOf(&z.Compares), format.SlotOf(&z.Announced))
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Rule) Msgsize() int { return format.SizeExtended((*plainRule)(z), format.SlotOf(&z.Compares)) }
+func (z *Rule) Msgsize() int {
+	return format.SizeExtended((*plainRule)(z), format.SlotOf(&z.Compares), format.SlotOf(&z.Announced))
+}
 
 type plainSurvey Survey
 

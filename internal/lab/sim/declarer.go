@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io"
 	"slices"
 	"time"
 
+	"meterline/internal/base/format"
 	"meterline/internal/caller/declaring"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/settle"
@@ -21,6 +23,8 @@ type declarer struct {
 	*joiners
 	client *client
 	state  setting.State
+	// reached, if set, is the version that it takes the cluster to have.
+	reached format.Speaker
 }
 
 // RunDeclaring is Run with joiners, and with an admin who changes the ids and gives up half of the commands. Payers are held up across those.
@@ -67,7 +71,7 @@ func (d *declarer) Pass(version int64) error {
 func (d *declarer) change(c *client, ids declared.IDs, then func(error)) *errand {
 	var err error
 	return c.runErrand(5*time.Minute, func(cluster settle.Cluster) {
-		steps := declaring.Declarer{Cluster: cluster, Setting: d, Reached: c.router, AwaitSurvey: func() error { return settle.AwaitSurvey(cluster) }}
+		steps := declaring.Declarer{Cluster: cluster, Setting: d, Reached: cmp.Or[format.Speaker](d.reached, c.router), AwaitSurvey: func() error { return settle.AwaitSurvey(cluster) }}
 		read, change := d.state, declared.Change{IDs: &ids}
 		value, _ := json.Marshal(change)
 		if err = steps.Prepare(read, change); err == nil {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"meterline/internal/base/format"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/cluster"
@@ -52,14 +53,17 @@ func tellDeclared(t *testing.T, story func(w *world, d *declarer, last cluster.R
 }
 
 // interrupt gives a command up once it has told all the ranges that it can without those that have some keys.
-func (d *declarer) interrupt(ids declared.IDs, untold keys.Span) {
+func (d *declarer) interrupt(ids declared.IDs, untold keys.Span) { d.interruptAt(false, ids, untold) }
+
+// interruptAt is that for the announcement, or else for the rule itself.
+func (d *declarer) interruptAt(announced bool, ids declared.IDs, untold keys.Span) {
 	c, reached := d.w.newClient(), false
 	c.detains = func(call *route.Call) bool {
 		if call.Method != protocol.MethodJoin {
 			return false
 		}
 		request := routetest.Decode[protocol.EraseRequest](call.Request)
-		held := request.Rule != nil && request.Rule.IDs == ids && keys.Spans(request.Spans).Overlaps(untold)
+		held := request.Rule != nil && request.Rule.IDs == ids && request.Rule.Announced.IsZero() != announced && keys.Spans(request.Spans).Overlaps(untold)
 		reached = reached || held
 		return held
 	}
@@ -110,6 +114,7 @@ func TestALateAmendmentChangesNothingOnceIDsArePerFeeder(t *testing.T) {
 	tellDeclared(t, func(w *world, d *declarer, _ cluster.RangeID) {
 		d.must(declared.IDsUnique)
 		d.mustWrite(d.point("30", 0, 0))
+		d.reached = format.V6{} // which announces nothing, so payers go on amending
 		d.interrupt(declared.IDsPerFeeder, keys.NamedFeeders)
 		d.abandon(d.point("20", 0, 0), protocol.MethodScan)
 		d.interrupt(declared.IDsPerFeeder, keys.Feeders("20", "20"))
@@ -276,6 +281,14 @@ func TestAWriteFromBeforeFeedersWereJoinedFindsItsReading(t *testing.T) {
 }
 
 var idsBugs = []plantedBug{
+	{
+		name: "end unique ids amid a payment", file: "caller/declaring/declare.go", old: "coming := rule; coming.Announced",
+		new: "coming := rule; !BUG && coming.Announced", story: "TestACorrectionReachesAllFeedersOrNoneAsIDsBecomeUndeclared",
+	},
+	{
+		name: "make twins equal while no payer amends", file: "caller/write/twins.go", old: "t.differ && areChanging",
+		new: "!BUG && t.differ && areChanging", story: "TestABatchWithTwinsGoesByOneRuleWhileIDsBecomeUnique",
+	},
 	{
 		name: "store ids before the last change has ended", file: "caller/declaring/declare.go", old: "ids, err := d.spread(settle.Finish)",
 		new: "ids := facts.IDs\nif !BUG {\nids, err = d.spread(settle.Finish)\n}", story: "TestADeclarationThatIsTakenBackLeavesFeedersJoined",

@@ -56,7 +56,8 @@ func (s *seat) startJobs() {
 	start := func(debts ...uint64) {
 		job := turns.Job{Range: s.rangeID, Span: s.state.Descriptor.Span, Began: s.state.Stamp(), IDs: record.Rule.IDs, Debts: debts, Unsurveyed: record.Unsurveyed}
 		job.Times, job.Upgraded, job.Disputed = record.TimesToSurvey(), record.Upgraded, s.state.Spared()
-		job.Owed, job.Amends = record.Owed(debts, job.Span), s.state.Amends() && !slices.ContainsFunc(debts, s.isOldDebt)
+		job.Owed, job.Ending = record.Owed(debts, job.Span), !record.AmendsBefore.IsZero()
+		job.Amends = len(debts) > 0 && s.state.Amends(debts[0]) && !slices.ContainsFunc(debts, s.isOldDebt)
 		for _, index := range debts {
 			j.payments[index] = payment{true, now + jobLife}
 		}
@@ -88,7 +89,7 @@ func (s *seat) startJobs() {
 	}
 	if len(fresh) > 0 && (running == 0 || now >= j.payAt) {
 		j.payAt = now + payPatience
-		start(fresh...)
+		start(slices.DeleteFunc(slices.Clone(fresh), func(index uint64) bool { return s.state.Amends(index) != s.state.Amends(fresh[0]) })...)
 	}
 }
 

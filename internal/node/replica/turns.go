@@ -106,7 +106,8 @@ func (s *seat) advanceTurns() {
 		}
 		// The range that hears last is also told among all the others, who may not have heard yet.
 		if rule := request.Rule; rule != nil && s.state.HearsLast() && !slices.Equal(request.Spans, []keys.Span{turns.LastToHear}) {
-			change.Rule = &turns.Rule{Version: rule.Version, IDs: rule.IDs, Compares: rule.Compares}
+			change.Rule = new(*rule)
+			change.Rule.Everywhere = false
 		}
 		if call.proposal = s.proposeTurns(change); call.proposal != 0 {
 			t.proposed = append(t.proposed, call)
@@ -154,6 +155,8 @@ func (s *seat) turnsApplied(command *rangestate.Command) {
 		format.Put(&result.Rule, s.state.Turns.Rule)
 		if rule.Everywhere {
 			debts = s.state.Turns.Unpaid()
+		} else if !rule.Announced.IsZero() {
+			debts = slices.DeleteFunc(s.state.Turns.Unpaid(), func(index uint64) bool { return !s.state.Amends(index) })
 		}
 	}
 	s.oncePaid(debts, result, call.done)

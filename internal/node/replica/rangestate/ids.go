@@ -13,15 +13,24 @@ func (s *State) hearsEnds() bool { return s.Version() >= format.V5{}.Version() }
 // HearsLast reports whether the range is told that after all others.
 func (s *State) HearsLast() bool { return s.Descriptor.Span.Covers(turns.LastToHear) }
 
-// Amends is turns.Job.Amends.
-func (s *State) Amends() bool {
-	return s.Turns.Rule.IDs == declared.IDsUnique && s.Turns.Rule.Everywhere
+// Amends is turns.Job.Amends for the debts of an entry.
+func (s *State) Amends(index uint64) bool {
+	before, ending := s.Turns.AmendsBefore.Get()
+	return s.Turns.Rule.IDs == declared.IDsUnique && s.Turns.Rule.Everywhere && (!ending || index < uint64(before))
+}
+
+// announce has later debts leave other named feeders alone. Otherwise a payer could reach only those that have yet to hear the new rule.
+func (s *State) announce(rule turns.Rule) {
+	if rule.Version > s.Turns.Rule.Version && rule.IDs != declared.IDsUnique && s.Amends(s.Applied.Index) {
+		s.Turns = new(*s.Turns)
+		_ = s.Turns.AmendsBefore.Set(s, turns.Index(s.Applied.Index)) // until version 7 it goes on amending
+	}
 }
 
 // RuleForWriters has a version that rises only when the ids change, since a write may fail for that. It is everywhere once payers amend.
 func (s *State) RuleForWriters() turns.Rule {
 	changedBy, _ := s.Turns.ChangedBy.Get()
-	return turns.Rule{Version: changedBy.Version, IDs: s.Turns.Rule.IDs, Everywhere: s.Amends()}
+	return turns.Rule{Version: changedBy.Version, IDs: s.Turns.Rule.IDs, Everywhere: s.Amends(s.Applied.Index + 1)}
 }
 
 // endEarlierRule is for the entry that brings version 5. Nobody would tell the range that a rule from before is everywhere.

@@ -68,6 +68,10 @@ func (s *State) MayHaveCopies(spans []keys.Span) bool {
 }
 
 func (s *State) changeTurns(c *turns.Change) {
+	if c.Rule != nil && !c.Rule.Announced.IsZero() {
+		s.announce(*c.Rule)
+		return
+	}
 	ids := s.Turns.Rule.IDs
 	if s.Turns = s.Turns.After(s.Stamp(), s.Descriptor.Span, s.keepingEnd(c)); s.Turns.Rule.IDs != ids {
 		s.Doubted = s.Stamp()                      // a registration that is under way has gone by the old rule
