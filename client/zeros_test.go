@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/caller/query"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
 )
@@ -69,8 +68,7 @@ func TestZerosOnOneOfAnIDsFeedersAreMeasuredIfTheyAreKnownToBeTrue(t *testing.T)
 }
 
 func TestAllZerosAreEstimatedIfTooManyRegistersWereUsedElsewhere(t *testing.T) {
-	defer func(bytes int) { query.OutageBytes = bytes }(query.OutageBytes)
-	query.OutageBytes = 1
+	client.SetOutageBytes(t, 1)
 	s, c := newDistrict(t, 0, 500*oneDay)
 	s.addHours("1", 0, 30, inUse)
 	s.addHours("2", 30, 90, atZero)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"meterline/internal/caller/declaring"
+	"meterline/internal/caller/query"
 	"meterline/internal/caller/remote"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/settle"
@@ -44,6 +45,7 @@ func (c *Client) declarer(ctx context.Context) declaring.Declarer {
 	return declaring.Declarer{
 		Cluster: c.remote.Operations(ctx), Setting: declarations{c.remote, ctx}, Reached: c.remote.Router(),
 		AwaitSurvey: func() error { return c.awaitSurvey(ctx) }, KeepExchanges: func() error { return c.keepExchangesUnderOtherIDs(ctx) },
+		FindTwoValues: func() ([]query.TwoValues, error) { return query.FindTwoValues(ctx, c.remote) },
 	}
 }
 

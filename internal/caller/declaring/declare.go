@@ -8,6 +8,7 @@ import (
 	"fmt"
 
 	"meterline/internal/base/format"
+	"meterline/internal/caller/query"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/settle"
 	"meterline/internal/cluster/setting"
@@ -37,6 +38,8 @@ type Declarer struct {
 	AwaitSurvey func() error
 	// KeepExchanges, if set, fails if ids that join less could part one from its readings.
 	KeepExchanges func() error
+	// FindTwoValues, if set, is query.FindTwoValues.
+	FindTwoValues func() ([]query.TwoValues, error)
 }
 
 // Prepare must succeed before a change is stored after a state.
@@ -65,6 +68,11 @@ func (d Declarer) Prepare(read setting.State, change declared.Change) error {
 	}
 	if err := d.requireSameReadings(ids, *change.IDs); err != nil {
 		return err
+	}
+	if d.FindTwoValues != nil && *change.IDs == declared.IDsUnique {
+		if err := d.requireOneValue(); err != nil {
+			return err
+		}
 	}
 	if d.KeepExchanges != nil && change.IDs.JoinsLess(ids) {
 		if err := d.KeepExchanges(); err != nil {
@@ -97,6 +105,20 @@ func (d Declarer) requireSameReadings(before, after declared.IDs) error {
 		return err
 	}
 	return route.Invalid(fmt.Errorf("meter %q has a reading of %q at %s with no feeder, %s", r.Meter, r.Channel, keys.TimeText(r.Time), why))
+}
+
+// requireOneValue refuses unique ids over readings that no query of their meters could then give.
+func (d Declarer) requireOneValue() error {
+	found, err := d.FindTwoValues()
+	if err != nil || len(found) == 0 {
+		return err
+	}
+	first, more := found[0], ""
+	if len(found) > 1 {
+		more = fmt.Sprintf(", as do at least %d more readings", len(found)-1)
+	}
+	return route.Invalid(fmt.Errorf("meter %q has different values of %q at %s under feeders %q and %q%s; if they are two meters, ids are not unique, "+
+		"and otherwise first write the right value under both feeders, or delete the wrong one", first.Meter, first.Channel, keys.TimeText(first.Time), first.Feeders[0], first.Feeders[1], more))
 }
 
 // Spread has every range go by the ids that are stored, and take its turns anew. It returns those ids.
