@@ -41,12 +41,19 @@ type town struct {
 	rows   []attribute.Row
 	// ordinary says that nothing needs a guess: every change is at a reading, and no two meters share an id unless that is declared.
 	ordinary bool
+	// onSlots has every change at a reading even so.
+	onSlots bool
 }
 
 func pickOf[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
 
 func newTown(t *testing.T, seed uint64) *town {
 	w := &town{t: t, r: rand.New(rand.NewPCG(seed, 0)), ids: []client.IDs{client.IDsUndeclared, client.IDsUnique, client.IDsPerFeeder}[seed%3], ordinary: seed/3%2 == 0}
+	return w.fill()
+}
+
+func (w *town) fill() *town {
+	t := w.t
 	f, db := startWithIDs(t, w.ids)
 	w.db = db
 	f.Shape(pickOf(w.r, 7, 60), pickOf(w.r, 1500, 1<<20))
@@ -112,7 +119,7 @@ func (w *town) drawRows(id string, feeders []string) {
 			row.Feeder = pickOf(w.r, feeders...)
 		}
 		if w.r.IntN(3) > 0 {
-			if row.From = time.Unix(0, slotTime(pickOf(w.r, 100, w.r.IntN(townSlots), 60+w.r.IntN(30)))); !w.ordinary {
+			if row.From = time.Unix(0, slotTime(pickOf(w.r, 100, w.r.IntN(townSlots), 60+w.r.IntN(30)))); !w.ordinary && !w.onSlots {
 				row.From = row.From.Add(time.Duration(w.r.IntN(3)) * 4 * time.Minute)
 			}
 		}
@@ -388,4 +395,24 @@ func TestRowsByAttributeAddUpToThePlainTotal(t *testing.T) {
 			w.checkTotal(source, plan.PerFeeder)
 		}
 	})
+}
+
+func TestNamesakesRowsByAttributeAreTrueOrMarked(t *testing.T) {
+	for seed := range uint64(60) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w := (&town{t: t, r: rand.New(rand.NewPCG(seed, 1)), onSlots: true}).fill()
+			for _, source := range []plan.Source{plan.Loads, plan.Increases} {
+				p := w.drawPlan(source, plan.PerSelection)
+				p.Select.All, p.Select.Feeders, p.Select.Meters, p.By = true, nil, nil, []string{"tariff"}
+				rows := w.run(p)
+				truth := w.trueTotal(&p, rows[0].Figures)
+				for _, row := range slices.Concat(rows, w.run(p, "a"), w.run(p, "b"), w.run(p, "c")) {
+					if row.Figures[plan.FigureEstimated] == 0 && !slices.ContainsFunc(truth, func(want naive.Row) bool { return isNearlyRow(row, want) }) {
+						t.Fatalf("%+v: %v is not marked, nor among\n%v", p, row, truth)
+					}
+				}
+			}
+		})
+	}
 }

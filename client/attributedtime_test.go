@@ -10,7 +10,6 @@ import (
 	"meterline/client"
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/route/routetest"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/attribute"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
@@ -84,8 +83,8 @@ func TestATotalByAttributesCountsOnceWhatIsRefiledBetweenItsStretches(t *testing
 	must(t, refileDuringTotals(t, 0))
 }
 
-func TestKnownBugATotalByAttributesCountsTwiceWhatAnIDOnManyFeedersHasRefiled(t *testing.T) {
-	knownbug.Shows(t, refileDuringTotals(t, read.MaxOtherFeeders))
+func TestATotalByAttributesCountsOnceWhatAnIDOnManyFeedersHasRefiled(t *testing.T) {
+	must(t, refileDuringTotals(t, read.MaxOtherFeeders))
 }
 
 // Two feeders have had the meter, with other dates, and some more had it long ago. Its readings go from one to the other before each scan in turn.

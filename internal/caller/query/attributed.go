@@ -144,6 +144,7 @@ func (x *attributed) startAs(plain *Answer, host Host) *Answer {
 	}
 	request.Namesakes = !x.namesMeters()
 	plain.run, plain.began = run{host: host, ctx: x.answer.run.ctx, outages: x.outages, whole: &x.answer.source.request}, host.Now()
+	plain.run.pins, plain.run.lent = x.answer.run.pins, x.answer.run.pins != nil
 	plain.begin(request, &x.facts)
 	return plain
 }

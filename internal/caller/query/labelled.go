@@ -10,6 +10,7 @@ import (
 
 	"meterline/internal/base/format"
 	"meterline/internal/caller/attributes"
+	"meterline/internal/caller/pin"
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 	"meterline/internal/points/declared"
@@ -41,6 +42,8 @@ type labelling struct {
 	tally
 	// later has the meters of each sweep that is still to come.
 	later map[stretch]map[string]member
+	// unaligned says that several of those may have one time of an id, each on other feeders.
+	unaligned bool
 }
 
 // member is a meter in a sweep. It has one label, or else labels on its feeders.
@@ -57,19 +60,54 @@ func (x *attributed) addUp(first func(*labelling) error) (all []piece, err error
 	for range maxReads {
 		l := labelling{attributed: x, tally: newTally(x), later: map[stretch]map[string]member{}}
 		x.held = held
-		err = first(&l)
-		for _, s := range slices.SortedFunc(maps.Keys(l.later), compareStretches) {
-			if err == nil {
-				err = l.sweepLater(s, l.later[s])
-			}
+		if err = first(&l); err == nil {
+			err = l.sweepAllLater()
 		}
 		if err == nil {
+			err = l.findNamesakes()
+		}
+		switch whole := &x.answer.source; {
+		case err == nil:
 			return l.pieces(), nil
-		} else if !errors.Is(err, errNewFeeder) {
-			break
+		case errors.Is(err, pin.ErrOutside) && !whole.pinsAll:
+			whole.pinsAll = true
+		case !errors.Is(err, errNewFeeder):
+			return nil, err
 		}
 	}
 	return nil, err
+}
+
+// sweepAllLater has the sweeps share pins if a reading that is refiled between two could count in both.
+func (l *labelling) sweepAllLater() error {
+	if r, whole := &l.answer.run, &l.answer.source; l.unaligned && len(l.later) > 1 {
+		defer r.unpin()
+		r.total, r.facts, r.outages = whole.request.Digest, l.facts, l.outages
+		if _, err := r.pin(whole.request.Reach(), whole.request.Partial, whole.footprint); err != nil {
+			return err
+		}
+	}
+	for _, s := range slices.SortedFunc(maps.Keys(l.later), compareStretches) {
+		if err := l.sweepLater(s, l.later[s]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findNamesakes reads by id the meters whose parts of a bucket may be those of several.
+func (l *labelling) findNamesakes() error {
+	meters, times := l.mixed()
+	for some := range slices.Chunk(meters, MetersPerLook) {
+		sweep := l.startSweep(l.plainOfEach(some, times), nil)
+		for sweep.Next() {
+			l.noteNamesakes(sweep.Digested())
+		}
+		if err := l.end(sweep); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func compareStretches(a, b stretch) int {
@@ -118,14 +156,18 @@ func (l *labelling) putOffAll(meters []located) (err error) {
 
 // putOff gives a meter's stays to later sweeps.
 func (l *labelling) putOff(m *located) error {
-	// One sweep then has a time on all its feeders, so a reading that is refiled between two counts once. An id on many feeders is of namesakes.
-	if m.isDivided() && l.facts.IDs == declared.IDsUndeclared && len(m.feeders) <= read.MaxOtherFeeders {
+	// One sweep then has a time on all its feeders, so a reading that is refiled between two counts once.
+	// An id on many feeders is of namesakes, whose figures would be cut at too many other dates.
+	if divided := m.isDivided() && l.facts.IDs == declared.IDsUndeclared; divided && len(m.feeders) <= read.MaxOtherFeeders {
 		m.align()
+	} else if divided {
+		l.unaligned = true
 	}
 	apart := m.isDivided() && l.keepsApart()
 	var own map[uint32]uint32
 	if !apart {
 		own = l.ownLabels(slices.Concat(m.stays...))
+		l.noteMixed(m, own)
 	}
 	for i, stays := range m.stays {
 		if apart {

@@ -81,7 +81,7 @@ func (r *run) takePins(order pin.Order) error {
 
 // unpin may be repeated.
 func (r *run) unpin() {
-	if r.pins == nil {
+	if r.pins == nil || r.lent {
 		return
 	}
 	// A program may exit once its answer has ended, so the prompt nodes are waited for.

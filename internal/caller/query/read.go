@@ -22,8 +22,9 @@ type run struct {
 	// deletions, if set, is shown their frames. passes, if set, is told what a search finds.
 	deletions *scan.DeletionWatch
 	passes    *passes
-	// pins, if set, are what its reads of points go by.
+	// pins, if set, are what its reads of points go by. lent says that they are those of the answer that it goes into.
 	pins *pin.Set
+	lent bool
 	// soughtCharged is the memory that has been taken for one search's meters, and serves the next too.
 	soughtCharged int
 	// total, if set, is the answer's digest. All its reads go by the bounds of that.

@@ -146,7 +146,7 @@ func (s *source) begin() {
 func (s *source) read() {
 	s.reads, s.premises, s.fleet, s.doubted = s.reads+1, premises{}, nil, nil
 	if request, err := s.nextRequest(); err == nil {
-		if s.rows = s.run.read(request); readsInOrder(&request) {
+		if s.rows = s.run.read(request); readsInOrder(&request) && !s.run.lent {
 			s.rows.passes = s.run.pins
 		}
 	} else if s.mayReadAgain(err) {
@@ -252,7 +252,7 @@ func (s *source) mayReadAgain(err error) bool {
 		s.manyMeters = true
 	case errors.Is(err, errHoldsMuch):
 		s.untrusted = true
-	case errors.Is(err, pin.ErrOutside) && !s.streaming && !s.pinsAll:
+	case errors.Is(err, pin.ErrOutside) && !s.streaming && !s.pinsAll && !s.run.lent:
 		s.pinsAll = true
 		s.run.unpin()
 		return s.mayReadAgain(errSuspect)

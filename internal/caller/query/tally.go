@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"meterline/internal/caller/read"
+	"meterline/internal/caller/settle"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
@@ -26,6 +27,8 @@ type tally struct {
 	// parts are in the order of their sweeps. If meters are not added up, all loads are there.
 	parts map[labelledSeries][]part
 	loads int
+	// namesakes has the buckets in which an id has several meters, for those whose parts may be mixed.
+	namesakes map[settle.Reading]bool
 }
 
 type meaning struct {
@@ -33,6 +36,8 @@ type meaning struct {
 	// common is the label of all meters with those values. For a meter's own, joints have the starts of the buckets in which its stays meet.
 	common uint32
 	joints []stretch
+	// mixes is the meter, if its id is undeclared and has those values on several feeders.
+	mixes string
 }
 
 type labelledFeeder struct {
@@ -54,7 +59,7 @@ type part struct {
 func newTally(of *attributed) tally {
 	return tally{
 		of: of, meanings: make([]meaning, digest.FirstLabel), labels: map[string]uint32{},
-		sums: map[labelledFeeder]*digest.Total{}, parts: map[labelledSeries][]part{},
+		sums: map[labelledFeeder]*digest.Total{}, parts: map[labelledSeries][]part{}, namesakes: map[settle.Reading]bool{},
 	}
 }
 
@@ -80,7 +85,7 @@ func (t *tally) ownLabels(stays []stay) map[uint32]uint32 {
 	}
 	for _, common := range slices.Sorted(maps.Keys(times)) {
 		if joints := t.jointsOf(times[common]); joints != nil {
-			own[common], t.meanings = uint32(len(t.meanings)), append(t.meanings, meaning{t.meanings[common].values, common, joints})
+			own[common], t.meanings = uint32(len(t.meanings)), append(t.meanings, meaning{values: t.meanings[common].values, common: common, joints: joints})
 		}
 	}
 	return own
@@ -143,7 +148,13 @@ func (t *tally) pieces() (all []piece) {
 	for _, series := range slices.SortedFunc(maps.Keys(t.parts), func(a, b labelledSeries) int {
 		return cmp.Or(compareByMeter(apart, a.Series, b.Series), cmp.Compare(a.label, b.label))
 	}) {
+		guessed := t.guessedIn(series)
 		loads, feeders := rejoin(whole.Digest, t.parts[series])
+		for i := range loads {
+			if l := &loads[i]; guessed[l.Start] {
+				l.Estimated = max(l.Estimated, l.Count, 1)
+			}
+		}
 		if addsMeters(t.of.plan) {
 			t.addToSums(series, loads)
 			continue

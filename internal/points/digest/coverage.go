@@ -39,3 +39,6 @@ func (l *Load) Covered() float64 {
 	}
 	return math.NaN()
 }
+
+// Meters returns how many have any of it, if the spec has Coverage.
+func (l *Load) Meters() int { return int(l.coverage.meters) }
