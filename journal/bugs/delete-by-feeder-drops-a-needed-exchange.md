@@ -27,8 +27,7 @@ A flag on every spared record would be exact, but 0.6.0's spared records lack it
 **Costs.** An exchange can outlast its own feeder's readings for years, while its meter or a namesake has that register elsewhere. On a namesake it can mark one step. A delete that names no feeder removes it.
 For meters on several feeders, a delete makes one more look-up in the directory and up to two more calls for each feeder.
 
-**What remains.** If all of a meter's readings on feeder 2 are deleted in windows that spare its exchange, and the id then has no reading left anywhere, a delete of the same id's feeder 1 takes that exchange. Its record is then the same as that of a refiled meter which is being erased.
-`TestKnownBugADeleteTakesAnotherFeedersExchangeThatHasLostAllItsReadings` shows it. And a refiling that shifts the values so far that a leg runs backwards has a namesake's bytes, so its exchange goes.
+**What it left** was [mended later](a-delete-mistook-whose-exchange-it-was.md), and the prints that match nothing gave way to a flag.
 
 **Tests.** `TestADeleteLeavesAnExchangeUntilItsMeterIsErased` failed in 16 of its first 20 stories without the fix. `TestAnExchangeOutlastsARefilingDuringADelete` holds the delete up at each of its calls, and failed too.
 Two tests had demanded the old rule, for a heir with one early reading. They now demand that the exchange stays, and that it goes with the last of the readings or beside a plain namesake.

@@ -32,6 +32,7 @@ func (c *Client) Delete(ctx context.Context, q plan.Select) error {
 	if unreadable != nil && (len(request.Spans) == 0 || len(unread) == 0) {
 		return NothingDeleted(unreadable)
 	}
+	erased := c.recallExchanges(ctx, &q)
 	if err := c.uncoverNoCopy(ctx, &request); err != nil {
 		return NothingDeleted(err)
 	}
@@ -41,7 +42,7 @@ func (c *Client) Delete(ctx context.Context, q plan.Select) error {
 	if err != nil {
 		return deleteOutcome(err)
 	}
-	if err := c.deleteExchanges(ctx, &q, nil); err != nil {
+	if err := c.deleteExchanges(ctx, &q, erased, nil); err != nil {
 		return err
 	}
 	return c.deleteAttributes(ctx, &q, attributes.AllLoads)
@@ -69,14 +70,27 @@ func (c *Client) exchangesOfDelete(ctx context.Context, q *plan.Select) (exchang
 	return d, err
 }
 
+// recallExchanges returns what it can learn in time, so that their range holds up no delete of readings.
+func (c *Client) recallExchanges(ctx context.Context, q *plan.Select) (erased exchange.Erased) {
+	if len(q.Feeders) == 0 {
+		return erased
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.remote.TimeForFacts(ctx)/4)
+	defer cancel()
+	if d, err := c.exchangesOfDelete(ctx, q); err == nil {
+		erased, _ = d.Recall()
+	}
+	return erased
+}
+
 // deleteExchanges follows the delete of the readings.
-func (c *Client) deleteExchanges(ctx context.Context, q *plan.Select, only func(exchange.Record) bool) error {
+func (c *Client) deleteExchanges(ctx context.Context, q *plan.Select, erased exchange.Erased, only func(exchange.Record) bool) error {
 	d, err := c.exchangesOfDelete(ctx, q)
 	// A restore guards its feeders, but the directory may not yet lead there.
 	if err == nil && len(q.Meters) > 0 {
 		err = c.requireNoSign(ctx, restoring.Sign(exchange.Space), "bring exchanges")
 	}
-	if d.Only = only; err == nil {
+	if d.Erased, d.Only = erased, only; err == nil {
 		err = d.Run()
 	}
 	if err == nil {

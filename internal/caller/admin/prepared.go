@@ -64,6 +64,7 @@ func (c *Client) prepareDelete(ctx context.Context, q plan.Select, fresh bool) (
 	if err != nil {
 		return Prepared{}, NothingDeleted(err)
 	}
+	erased := c.recallExchanges(ctx, &q)
 	act := fmt.Sprint("delete", exchanges)
 	if loads.Before != 0 {
 		act += fmt.Sprint(loads.Before)
@@ -82,7 +83,7 @@ func (c *Client) prepareDelete(ctx context.Context, q plan.Select, fresh bool) (
 		if err := c.useTickets(ctx, request, tickets); err != nil {
 			return deleteOutcome(err)
 		}
-		if err := c.deleteExchanges(ctx, &q, func(r exchange.Record) bool {
+		if err := c.deleteExchanges(ctx, &q, erased, func(r exchange.Record) bool {
 			at, known := slices.BinarySearchFunc(exchanges, r, exchange.Record.Compare)
 			return known && exchanges[at].Equal(r)
 		}); err != nil {

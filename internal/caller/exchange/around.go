@@ -82,6 +82,21 @@ func (s Sides) falls() bool {
 	return false
 }
 
+// breaks reports whether its own step falls or leaps, as that of an exchange does.
+func (s Sides) breaks(mayFall bool) bool {
+	if !s.both() {
+		return false
+	}
+	growth := s.After[0].Value - s.Before[0].Value
+	return growth < 0 && !mayFall && !s.falls() || math.Abs(growth) > s.mostGrowth()
+}
+
+// mostGrowth is what its neighbours make plausible for its own step, which it must have.
+func (s Sides) mostGrowth() float64 {
+	fastest, _ := s.pace()
+	return slack * fastest * (float64(s.After[0].Time) - float64(s.Before[0].Time))
+}
+
 // contradict reports whether two feeders' readings cannot be one register's: they differ at one time, or fall where it only rises.
 func (s Sides) contradict(other Sides, mayFall bool) bool {
 	rises := !mayFall && !s.falls() && !other.falls()

@@ -50,7 +50,7 @@ func (s *Store) Plan(wanted []Record, ids declared.IDs) (changes []Record, err e
 				return nil, route.Invalid(fmt.Errorf("meter %q has no exchange of %q at %s", r.Meter, r.Channel, keys.TimeText(r.Time)))
 			}
 			if known {
-				some[i].Prints = stored[at].Prints
+				some[i].Prints, some[i].Spared = stored[at].Prints, stored[at].Spared
 			}
 			// A correction holds wherever the record that it corrects did.
 			if known && stored[at].Scope == Open || slices.ContainsFunc(others, func(f Fit) bool { return f.isReplaced() && f.Scope == Open }) {

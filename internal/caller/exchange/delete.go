@@ -1,7 +1,6 @@
 package exchange
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 
@@ -21,6 +20,8 @@ type Delete struct {
 	Feeders keys.Spans
 	// Only, if set, spares the records that it does not pass.
 	Only func(Record) bool
+	// Erased is the result of Recall, if that was had.
+	Erased Erased
 }
 
 func (d Delete) takes(feeder string) bool {
@@ -109,9 +110,25 @@ func MeterOf(span keys.Span) (meter string, ok bool) {
 // remove fails with ErrOvertaken if its spans hold any other records than it meant.
 func (d Delete) remove(records []Record) error {
 	doomed, err := d.doomed(records)
-	if err != nil {
+	if err == nil {
+		err = d.eraseAmong(records, doomed)
+	}
+	kept := slices.DeleteFunc(slices.Clone(records), func(r Record) bool { return doomed[r.place()] || r.Spared || !d.takes(r.Feeder) || !d.selects(r) })
+	if err != nil || len(kept) == 0 {
 		return err
 	}
+	if err := d.noteSpared(kept); err != nil {
+		return err
+	}
+	// A delete of their heirs may have passed them over just before.
+	records = slices.DeleteFunc(slices.Clone(records), func(r Record) bool { return doomed[r.place()] })
+	if doomed, err = d.doomed(records); err != nil {
+		return err
+	}
+	return d.eraseAmong(records, doomed)
+}
+
+func (d Delete) eraseAmong(records []Record, doomed map[Place]bool) error {
 	for some := range slices.Chunk(d.spansOf(records, doomed), protocol.MaxEraseSpans) {
 		of := Selection{Channels: d.Channels, From: d.From, To: d.To, within: some}
 		if err := d.erase(of, "exchanges of deleted readings", func() error {
@@ -127,16 +144,16 @@ func (d Delete) remove(records []Record) error {
 			return err
 		}
 	}
-	return d.noteSpared(slices.DeleteFunc(slices.Clone(records), func(r Record) bool { return doomed[r.place()] || r.Prints != 0 || !d.selects(r) }))
+	return nil
 }
 
-// noteSpared gives unknownPrints to the records with none that outlast their own feeder's readings, so that they go with the last of their meter's.
+// noteSpared marks the records that are unchanged.
 func (d Delete) noteSpared(kept []Record) error {
 	for _, some := range Chunks(kept, recordsPerWrite) {
 		if err := d.amend(selectionOf(some), func() error { return nil }, func(stored []Record) (again []Record, _ error) {
 			for _, r := range stored {
-				if _, wanted := slices.BinarySearchFunc(some, r, Record.Compare); wanted {
-					r.Prints = cmp.Or(r.Prints, unknownPrints)
+				if at, wanted := slices.BinarySearchFunc(some, r, Record.Compare); wanted && some[at].Equal(r) {
+					r.Spared = true
 					again = append(again, r)
 				}
 			}
@@ -179,10 +196,12 @@ func (d Delete) concerned(records []Record) ([]*Meter, error) {
 	return slices.DeleteFunc(meters, func(m *Meter) bool { return !slices.ContainsFunc(m.Feeders, d.takes) }), err
 }
 
-// selects reports whether a record goes unless some readings need it. Another feeder's can only if it has had readings, which it may since have lost.
-// One with no prints may have been declared ahead of them.
+// selects reports whether a record goes unless some readings need it. Another feeder's must be known to have passed to other readings,
+// since its own may only be on their way. One with no prints may have been declared ahead of them.
 func (d Delete) selects(r Record) bool {
-	return r.Scope != Replaced && (d.takes(r.Feeder) || r.Prints != 0) && !d.isBeyond(r) && (d.Only == nil || d.Only(r))
+	isJoined := d.IDs == declared.IDsUnique || d.IDs == declared.IDsUndeclared && (r.Feeder == "" || d.takes(""))
+	passed := r.Spared || r.Prints != 0 && isJoined || d.Erased.printed[r.place()]
+	return r.Scope != Replaced && (d.takes(r.Feeder) || passed) && !d.isBeyond(r) && (d.Only == nil || d.Only(r))
 }
 
 // doomed fails with ErrOvertaken if readings may have been refiled while it looked for them.

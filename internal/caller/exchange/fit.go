@@ -46,7 +46,7 @@ type Fit struct {
 type closeness uint8
 
 const (
-	// apart: the register cannot have passed through its readings.
+	// apart: the register cannot have passed through its readings, or plainly has not.
 	apart closeness = iota
 	// distant: it has readings on one side only, too far away to tell.
 	distant
@@ -62,13 +62,22 @@ const (
 const slack = 10
 
 // Fits judges the Foreign records of some meters, on those of their feeders that are wanted. A record's own feeder is read only if it fits.
-func (s *Store) Fits(meters []*Meter, ids declared.IDs, wanted func(m *Meter, feeder string) bool) (fits []Fit, err error) {
+func (s *Store) Fits(meters []*Meter, ids declared.IDs, wanted func(m *Meter, feeder string) bool) ([]Fit, error) {
+	return s.fitsThat(meters, ids, wanted, func(_ *Meter, f Fit, _ Sides) bool { return f.Verdict != Unfit })
+}
+
+// fitsThat returns those that pass a test, which is also given the readings on that feeder.
+func (s *Store) fitsThat(meters []*Meter, ids declared.IDs, wanted func(m *Meter, feeder string) bool, pass func(*Meter, Fit, Sides) bool) (passed []Fit, err error) {
+	var fits []Fit
 	var owners []*Meter
-	judged := 0
 	judge := func() error {
-		err := s.judge(fits[judged:], owners, ids)
-		fits = fits[:judged+len(slices.DeleteFunc(fits[judged:], func(f Fit) bool { return f.Verdict == Unfit }))]
-		judged, owners = len(fits), owners[:0]
+		there, err := s.judge(fits, owners, ids)
+		for i, f := range fits {
+			if err == nil && pass(owners[i], f, there[Place{f.Event, f.On}]) {
+				passed = append(passed, f)
+			}
+		}
+		fits, owners = fits[:0], owners[:0]
 		return err
 	}
 	for _, m := range meters {
@@ -87,18 +96,18 @@ func (s *Store) Fits(meters []*Meter, ids declared.IDs, wanted func(m *Meter, fe
 		}
 	}
 	err = judge()
-	return fits, err
+	return passed, err
 }
 
-// judge takes each fit's meter too.
-func (s *Store) judge(fits []Fit, meters []*Meter, ids declared.IDs) error {
+// judge takes each fit's meter too, and returns the readings on the fits' feeders.
+func (s *Store) judge(fits []Fit, meters []*Meter, ids declared.IDs) (map[Place]Sides, error) {
 	var places []Place
 	for _, f := range fits {
 		places = append(places, Place{f.Event, f.On})
 	}
 	there, err := s.Around(places)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	places = places[:0]
 	near := make([]closeness, len(fits))
@@ -111,7 +120,7 @@ func (s *Store) judge(fits []Fit, meters []*Meter, ids declared.IDs) error {
 	for i, f := range fits {
 		fits[i].Verdict = verdict(near[i], there[Place{f.Event, f.On}], home[Place{f.Event, f.Feeder}], s.mayFall(f.Channel))
 	}
-	return err
+	return there, err
 }
 
 // mayFall reports whether a channel's sound registers are declared to do so, for any meter.
@@ -161,8 +170,12 @@ func (m *Meter) closeness(f Fit, around Sides, ids declared.IDs, mayFall bool) c
 		if (near || moved < math.Abs(step)) && 2*math.Abs(old+fitted-expected) < math.Abs(step-expected) {
 			return explaining
 		}
+		// To be this step's, it would take both prints to have been corrected, a burst of use, and a new meter that ends it just above the old one.
+		if f.Prints != 0 && !mayFall && !around.falls() && step >= 0 && moved > slack*max(step, fastest*took) {
+			return apart
+		}
 	}
-	// Use has no upper bound, so only a leg that runs backwards rules a step out.
+	// Use has no upper bound, so otherwise only a leg that runs backwards rules a step out.
 	switch forwards := min(old, fitted) >= 0 || mayFall || around.falls(); {
 	case near || around.both() && forwards:
 		return possible

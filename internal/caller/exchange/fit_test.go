@@ -130,7 +130,7 @@ func TestPrintsMatchOnOneSideToo(t *testing.T) {
 func TestAStepWithAnExchangeOfItsOwnIsContestedByOneWithItsPrints(t *testing.T) {
 	there, r, own := sides(2, 500, 501, 1, 2), exchangeOn7(999, 501.5, 9000), exchangeOn7(1001, 9000, 0.5)
 	own.Feeder = "14"
-	for prints, want := range map[Prints]Verdict{there.prints(): Contested, 0: Unfit, unknownPrints: Unfit} {
+	for prints, want := range map[Prints]Verdict{there.prints(): Contested, 0: Unfit, sides(2, 7, 8).prints(): Unfit} {
 		r.Prints = prints
 		if got := verdictOn(there, Sides{}, r, own); got != want {
 			t.Errorf("with the prints %d, the verdict is %d, and not %d", prints, got, want)

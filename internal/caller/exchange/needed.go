@@ -54,8 +54,23 @@ func (d Delete) heirs(meters []*Meter) (heirs []Fit, err error) {
 			}
 		}
 	}
-	fits, err := d.Fits(meters, d.IDs, func(_ *Meter, feeder string) bool { return !d.takes(feeder) })
+	fits, err := d.fitsThat(meters, d.IDs, func(_ *Meter, feeder string) bool { return !d.takes(feeder) }, d.mayBeHeir)
 	return slices.DeleteFunc(append(heirs, fits...), func(f Fit) bool { return !d.selects(f.Record) }), err
+}
+
+// mayBeHeir asks more proof of a namesake than a query does, and has that of the deleted readings too.
+func (d Delete) mayBeHeir(m *Meter, f Fit, there Sides) bool {
+	switch breaks := there.breaks(d.mayFall(f.Channel)); f.Verdict {
+	case Unfit:
+		// A refiling that shifts or scales the values keeps the exchange's break.
+		from, to := there.Step()
+		return breaks && !slices.ContainsFunc(m.Records, func(r Record) bool {
+			return r.Live() && r.Channel == f.Channel && from < r.Time && r.Time < to && r.bearsOn(f.On, d.IDs)
+		})
+	case Contested:
+		return breaks || there.Unseen || f.Prints.match(there) || !d.Erased.showNamesake(f, there, d.mayFall(f.Channel))
+	}
+	return true
 }
 
 func (d Delete) neededBy(heirs []Fit) (map[Place]bool, error) {
@@ -90,7 +105,7 @@ func (d Delete) neededBy(heirs []Fit) (map[Place]bool, error) {
 	present, err := d.present(bare)
 	for _, f := range bare {
 		// Any channel will do for one that has never had its readings, or was declared for a feeder which is left.
-		anyChannel := f.Prints == 0 || f.Prints == unknownPrints || !d.takes(f.Feeder)
+		anyChannel := f.Prints == 0 || !d.takes(f.Feeder)
 		// Values that are not valid count here, since that declaration may be a mistake.
 		needed[f.place()] = needed[f.place()] || present[f.register(f.On).Key()] || anyChannel && present[f.meterKey()]
 	}

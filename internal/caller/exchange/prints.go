@@ -16,9 +16,6 @@ type Prints uint64
 
 const printBits = 25
 
-// unknownPrints match no reading. A delete gives them to a record with none, which it leaves for another feeder's sake.
-const unknownPrints Prints = 1 << (2 * printBits)
-
 // printOf is zero for a reading of zero, which many meters share.
 func printOf(r run.Reading) Prints {
 	if r.Value == 0 {
@@ -43,7 +40,7 @@ func (p Prints) match(s Sides) bool {
 	})
 }
 
-// takePrints leaves a record's as they are if its feeder has no readings that can be seen.
+// takePrints leaves a record as it is if its feeder has no readings that can be seen.
 func (s *Store) takePrints(records []Record) error {
 	var places []Place
 	for _, r := range records {
@@ -54,7 +51,7 @@ func (s *Store) takePrints(records []Record) error {
 	around, err := s.Around(places)
 	for i, r := range records {
 		if prints := around[r.place()].prints(); prints != 0 {
-			records[i].Prints = prints
+			records[i].Prints, records[i].Spared = prints, false
 		}
 	}
 	return err

@@ -20,7 +20,7 @@ type Event struct {
 	Time           int64
 }
 
-// Record is an exchange as it was declared for one feeder. It is stored as three points, a nanosecond apart: Final, Initial, and Scope with Prints.
+// Record is an exchange as it was declared for one feeder. It is stored as three points, a nanosecond apart: Final, Initial, and the rest.
 type Record struct {
 	Event
 	Feeder string
@@ -28,6 +28,8 @@ type Record struct {
 	Final, Initial float64
 	Scope          Scope
 	Prints         Prints
+	// Spared says that a delete of its own feeder has left it for another's readings, so it goes with the last of those.
+	Spared bool
 }
 
 // Scope says whether a record can hold on other feeders than its own. The numbers are stored.
@@ -122,6 +124,8 @@ func (r Record) Equal(other Record) bool {
 const (
 	pointsPerRecord = 3
 	scopeBits       = 2
+	// sparedPart is a fraction, which programs of version 6 drop.
+	sparedPart = 0.5
 	// Exchanges are at whole multiples of grain.
 	grain = int64(time.Millisecond)
 )
@@ -129,7 +133,11 @@ const (
 // AddTo adds the points that store it.
 func (r Record) AddTo(points *batch.Builder) {
 	series := []byte(r.key().Series)
-	for i, value := range [pointsPerRecord]float64{r.Final, r.Initial, float64(uint64(r.Prints)<<scopeBits | uint64(r.Scope))} {
+	rest := float64(uint64(r.Prints)<<scopeBits | uint64(r.Scope))
+	if r.Spared {
+		rest += sparedPart
+	}
+	for i, value := range [pointsPerRecord]float64{r.Final, r.Initial, rest} {
 		points.Add(series, r.Time+int64(i), value)
 	}
 }
@@ -147,6 +155,7 @@ func AppendPoint(records []Record, name keys.Series, at int64, value float64) []
 		last.Initial = value
 	default:
 		last.Scope, last.Prints = Scope(uint64(value)%(1<<scopeBits)), Prints(uint64(value)>>scopeBits)
+		last.Spared = value != math.Trunc(value)
 	}
 	return records
 }

@@ -388,7 +388,7 @@ var bookBugs = []plantedBug{
 	},
 	{
 		name: "delete exchanges before their readings", file: "caller/admin/delete.go", old: "if err = c.tellRanges(ctx, request).Err(); err == nil &&",
-		new:   "if BUG {\n_ = c.deleteExchanges(ctx, &q, nil)\n}\nif err = c.tellRanges(ctx, request).Err(); err == nil &&",
+		new:   "if BUG {\n_ = c.deleteExchanges(ctx, &q, erased, nil)\n}\nif err = c.tellRanges(ctx, request).Err(); err == nil &&",
 		story: "TestASlowDeleteLeavesNoReadingsWithoutTheirExchange",
 	},
 	{

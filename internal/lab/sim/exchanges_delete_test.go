@@ -62,6 +62,8 @@ func (j *joiners) beginErase(c *client, calls int, of exchanges.Selection, feede
 		request.Spans = d.Feeders
 	}
 	return j.beginAct(c, calls, func(c settle.Cluster) error {
+		d.Store = &exchanges.Store{Cluster: c, Moved: true}
+		d.Erased, _ = d.Recall()
 		if err := settle.Tell(c, request); err != nil {
 			return err
 		}

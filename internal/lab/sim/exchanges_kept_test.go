@@ -9,7 +9,6 @@ import (
 	"time"
 
 	exchanges "meterline/internal/caller/exchange"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
@@ -42,8 +41,12 @@ func (s swapped) sendOn(feeder, channel string, readings daily) {
 }
 
 func (s swapped) declareFor(feeder string) {
+	s.declareFrom(feeder, exchangeOf(s.name).Final, exchangeOf(s.name).Initial)
+}
+
+func (s swapped) declareFrom(feeder string, final, initial float64) {
 	e := exchangeOf(s.name)
-	e.Feeder, e.Time = feeder, time.Unix(0, swapTime)
+	e.Feeder, e.Time, e.Final, e.Initial = feeder, time.Unix(0, swapTime), final, initial
 	s.mustDeclare(e)
 }
 
@@ -162,19 +165,82 @@ func TestAnExchangeOutlastsARefilingDuringADelete(t *testing.T) {
 	})
 }
 
-// Feeder 30's record then looks like that of a meter which was refiled to feeder 20, and is now being erased.
-func TestKnownBugADeleteTakesAnotherFeedersExchangeThatHasLostAllItsReadings(t *testing.T) {
-	t.Parallel()
-	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
-		s := swapped{joiners: w.newJoiners(declared.IDsUndeclared), admin: w.newClient()}
-		a := &analyst{w: w, client: w.newClient()}
-		s.name = s.point("", 1, 0).Series
-		s.send("20", daily{-2: 900, -1: 901})
-		s.send("30", daily{-2: 100, -1: 101})
-		s.declareFor("30")
-		s.deleteOf("30", keys.MinTime, swapTime)
-		w.complain(a.checkExchange(s.name))
-		s.delete("20")
-		return a.checkExchange(s.name)
-	}))
+// Feeder 30's readings are to be sent again. Its namesake's lie above the exchange's final reading, or below.
+func TestADeleteLeavesAnotherFeedersExchangeThatHasLostAllItsReadings(t *testing.T) {
+	tellRefiling(t, undeclaredIDs, func(j *joiners, _ refiling) {
+		a, admin := &analyst{w: j.w, client: j.w.newClient()}, j.w.newClient()
+		for meter, namesake := range []daily{{-2: 900, -1: 901}, {-2: 50, -1: 51}, {-2: 50, -1: 51, 1: 53, 2: 54}} {
+			s := swapped{j, admin, j.point("", meter, 0).Series}
+			s.send("20", namesake)
+			s.send("30", daily{-2: 100, -1: 101})
+			s.declareFor("30")
+			s.deleteOf("30", keys.MinTime, swapTime)
+			j.w.complain(a.checkExchange(s.name))
+			s.delete("20")
+			j.w.complain(a.checkExchange(s.name))
+			if s.delete("30"); len(a.listExchanges(s.name.Meter)) > 0 {
+				t.Errorf("the exchange of %s outlasts its own feeder", s.name.Meter)
+			}
+		}
+	})
+}
+
+// Version 6 made no note of a record that it spared.
+func TestAnUnnotedExchangeGoesWithTheReadingsThatHaveItsPrints(t *testing.T) {
+	tellRefiling(t, undeclaredIDs, func(j *joiners, _ refiling) {
+		a, s := &analyst{w: j.w, client: j.w.newClient()}, swapped{j, j.w.newClient(), j.point("", 1, 0).Series}
+		readings := daily{-2: 100, -1: 101, 1: 102, 2: 103}
+		s.send("20", readings)
+		s.declareFor("20")
+		s.send("30", readings)
+		j.mustErase(keys.Meter("20", s.name.Meter), keys.MaxTime)
+		if s.delete("30"); len(a.listExchanges(s.name.Meter)) > 0 {
+			t.Error("the exchange outlasts its meter")
+		}
+	})
+}
+
+// The readings on feeder 30 lie above the final one, as a namesake's may. Only their break shows them to be the same register's.
+func TestAnExchangeOutlastsARefilingThatShiftsItsValues(t *testing.T) {
+	tellRefiling(t, undeclaredIDs, func(j *joiners, _ refiling) {
+		a, admin := &analyst{w: j.w, client: j.w.newClient()}, j.w.newClient()
+		for meter, c := range []struct {
+			name  string
+			other daily
+			kept  int
+		}{
+			{"multiplied", daily{-2: 20000, -1: 20040, 1: 40, 2: 80}, 1},
+			{"raised", daily{-2: 9500, -1: 9501, 1: 9001, 2: 9002}, 1},
+			{"a namesake's", daily{-2: 9500, -1: 9501, 1: 9503, 2: 9504}, 0},
+		} {
+			s := swapped{j, admin, j.point("", meter, 0).Series}
+			s.send("20", daily{-2: 500, -1: 501, 1: 1, 2: 2})
+			s.declareFrom("20", 502, 0)
+			s.send("30", c.other)
+			s.delete("20")
+			if left := a.listExchanges(s.name.Meter); len(left) != c.kept {
+				t.Errorf("readings that are %s are left with %v", c.name, left)
+			}
+			if s.delete("30"); len(a.listExchanges(s.name.Meter)) > 0 {
+				t.Errorf("the exchange outlasts readings that were %s", c.name)
+			}
+		}
+	})
+}
+
+// The two deletes run at once, and the first is held up at each of its calls. The readings have been corrected, so no prints match.
+func TestTwoDeletesAtOnceLeaveNoExchangeOfAnErasedMeter(t *testing.T) {
+	tellRefiling(t, undeclaredIDs, func(j *joiners, _ refiling) {
+		a, first, second := &analyst{w: j.w, client: j.w.newClient()}, j.w.newClient(), j.w.newClient()
+		for meter, more := 0, true; more; meter++ {
+			s := swapped{j, second, j.point("", meter, 0).Series}
+			s.send("20", daily{-2: 100, -1: 101})
+			s.declareFor("20")
+			s.send("30", daily{-2: 100.25, -1: 101.25})
+			more = j.beginDelete(first, meter, meter, "20").around(func() { s.delete("30") })
+			if left := a.listExchanges(s.name.Meter); len(left) > 0 {
+				t.Errorf("held up after %d calls, it leaves %v", meter, left)
+			}
+		}
+	})
 }

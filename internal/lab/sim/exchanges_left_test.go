@@ -6,8 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"meterline/internal/lab/knownbug"
-	"meterline/internal/points/declared"
 	"meterline/internal/points/plan"
 )
 
@@ -28,18 +26,44 @@ func (a *analyst) checkWeek(s swapped, feeder string, want float64) error {
 	return nil
 }
 
-// Once feeder 20's readings have gone, nothing shows that feeder 30's are another meter's.
-func TestKnownBugADeletedFeedersExchangeMarksItsNamesake(t *testing.T) {
-	t.Parallel()
-	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
-		s := swapped{joiners: w.newJoiners(declared.IDsUndeclared), admin: w.newClient()}
-		a := &analyst{w: w, client: w.newClient()}
-		s.name = s.point("", 1, 0).Series
+func TestADeletedFeedersExchangeLeavesItsNamesakeMeasured(t *testing.T) {
+	tellRefiling(t, undeclaredIDs, func(j *joiners, _ refiling) {
+		a, admin := &analyst{w: j.w, client: j.w.newClient()}, j.w.newClient()
+		alike, renewed := daily{-2: 100, -1: 101, 1: 102, 2: 103}, daily{-2: 5000, -1: 5001, 1: 1, 2: 2}
+		for meter, c := range []struct {
+			own            daily
+			final, initial float64
+			before, later  daily
+		}{
+			// The namesake could have passed through this one, so only the deleted readings tell.
+			{alike, 101.5, 101.25, daily{-2: 10, -1: 60, 1: 160, 2: 210}, nil},
+			{renewed, 5002, 0, daily{-2: 10, -1: 60, 1: 160, 2: 210}, nil},
+			{renewed, 5002, 0, daily{-2: 10, -1: 60}, daily{1: 160, 2: 210}},
+			{renewed, 5002, 0, daily{-2: 10}, daily{-1: 60, 1: 160, 2: 210}},
+		} {
+			s := swapped{j, admin, j.point("", meter, 0).Series}
+			s.send("20", c.own)
+			s.declareFrom("20", c.final, c.initial)
+			s.send("30", c.before)
+			if s.delete("20"); c.later != nil {
+				s.send("30", c.later)
+			}
+			if err := a.checkWeek(s, "30", 200); err != nil {
+				t.Errorf("%+v: %v", c, err)
+			}
+			s.delete("30")
+		}
+	})
+}
+
+// They contradict the deleted ones, as a namesake's would.
+func TestReadingsThatAreRefiledWithSmallCorrectionsKeepTheirExchange(t *testing.T) {
+	tellRefiling(t, undeclaredIDs, func(j *joiners, _ refiling) {
+		a, s := &analyst{w: j.w, client: j.w.newClient()}, swapped{j, j.w.newClient(), j.point("", 1, 0).Series}
 		s.send("20", daily{-2: 100, -1: 101, 1: 102, 2: 103})
 		s.declareFor("20")
-		s.send("30", daily{-2: 10, -1: 60, 1: 160, 2: 210})
-		w.complain(a.checkWeek(s, "30", 200))
+		s.send("30", daily{-2: 100.25, -1: 101.25, 1: 102.25, 2: 103.25})
 		s.delete("20")
-		return a.checkWeek(s, "30", 200)
-	}))
+		j.w.complain(a.checkExchange(s.name))
+	})
 }

@@ -1,0 +1,69 @@
+package exchange
+
+import (
+	"math"
+	"slices"
+
+	"meterline/internal/points/declared"
+)
+
+// Erased is what a delete's readings said about exchanges that may hold on several feeders. It is not stored, since a delete
+// that lacks it only leaves more exchanges.
+type Erased struct {
+	// home has the readings around the deleted feeders' own records.
+	home map[Place]Sides
+	// printed has the other feeders' records whose prints were among the readings.
+	printed map[Place]bool
+}
+
+// Recall comes before the readings are deleted.
+func (d Delete) Recall() (Erased, error) {
+	e := Erased{map[Place]Sides{}, map[Place]bool{}}
+	if len(d.Feeders) == 0 || d.IDs == declared.IDsUnique {
+		return e, nil
+	}
+	return e, d.Each(d.Selection, func(some []Record) error {
+		meters, err := d.concerned(some)
+		if err != nil {
+			return err
+		}
+		var fits []Fit
+		var places []Place
+		for _, m := range meters {
+			taken := slices.DeleteFunc(slices.Clone(m.Feeders), func(feeder string) bool { return !d.takes(feeder) })
+			for _, r := range m.Records {
+				feeders := taken
+				switch {
+				case len(m.Feeders) == 1 || !r.MayTravel(d.IDs):
+					continue
+				case d.takes(r.Feeder):
+					feeders = []string{r.Feeder}
+				case r.Spared || r.Prints == 0:
+					continue
+				}
+				for _, feeder := range feeders {
+					fits, places = append(fits, Fit{Record: r, On: feeder}), append(places, Place{r.Event, feeder})
+				}
+			}
+		}
+		around, err := d.Around(places)
+		if err != nil {
+			return err
+		}
+		for i, f := range fits {
+			if sides := around[places[i]]; f.On == f.Feeder {
+				e.home[f.place()] = sides
+			} else if f.Prints.match(sides) {
+				e.printed[f.place()] = true
+			}
+		}
+		return nil
+	})
+}
+
+// showNamesake reports whether a step on another feeder lay further from the record's own readings than a correction would put it.
+func (e Erased) showNamesake(f Fit, there Sides, mayFall bool) bool {
+	home := e.home[f.place()]
+	return there.both() && home.both() && !home.Unseen && there.contradict(home, mayFall) &&
+		min(math.Abs(there.Before[0].Value-home.Before[0].Value), math.Abs(there.After[0].Value-home.After[0].Value)) > home.mostGrowth()
+}
