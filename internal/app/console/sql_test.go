@@ -115,10 +115,10 @@ func TestBrowserRunsSQLOnAGateway(t *testing.T) {
 		b.see("#sql-title", "15,000 rows")
 		s.save(b.t, steady("last", 1, 0, 1, time.Minute, 15000))
 		b.click("#sql-downloads button")
-		b.see("#sql-notice", "cut short")
+		b.see("#sql-notice", "cut short, so none of it is given. The reason: division by zero")
 		b.runSQL(padded + " where n > 0")
 		b.until("the table to go", func() bool { return b.count("#sql-table table") == "0" })
-		b.see("#sql-notice", "cut short")
+		b.see("#sql-notice", "cut short, so none of it is given. The reason: division by zero")
 		b.seeNo("#sql-table table")
 	})
 	b.run("Stop gives a statement up", func(b tab) {

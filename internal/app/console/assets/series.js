@@ -196,9 +196,9 @@ async function fetchFeederSeries(question, perMeter, signal) {
   // A meter that is dark throughout the window tells nothing of the pace.
   const heard = latest.points.filter((p) => Date.parse(p.time) >= window.from);
   const sample = sampleOf(heard.length > 0 ? heard : latest.points);
-  const steps = await fetchSteps(summary, window, await fetchPace(perMeter, sample, signal), signal);
-  const outage = await fetchOutage(question, summary, steps.summaries, latest.points, signal);
-  const fine = outage.short.length > 0 ? await fetchFineSteps(summary, window, steps, sample, signal) : steps;
+  const answer = await fetchSteps(summary, window, await fetchPace(perMeter, sample, signal), signal);
+  const outage = await fetchOutage(question, summary, answer.summaries, latest.points, signal), steps = answer.judge(outage.stopped);
+  const fine = outage.short.length > 0 ? await fetchFineSteps(summary, window, steps, sample, outage.stopped, signal) : steps;
   return {
     summary, missing: firstMissing(steps, latest, byMeter, outage, fine), bucket, short: outage.short,
     whyEmpty: steps.judged.length === 0 && heard.length > 0 && "The readings in this window are all NaN or infinite.",
@@ -208,21 +208,22 @@ async function fetchFeederSeries(question, perMeter, signal) {
   };
 }
 
-// fetchSteps adds to the answer for a total its steps as steps.js judges them, and their length in words.
+// fetchSteps gives the answer for a total. Its judge adds the steps as steps.js judges them, and their length in words.
 async function fetchSteps(total, window, metersPace, signal) {
   const bucket = lengthOf(total.every), pace = Math.max(metersPace, bucket);
   const answer = await read("/v1/summary", { ...total, ...bounds(widened(window, bucket, pace)) }, signal);
-  return { ...answer, each: lengthText(total.every), judged: judgeSteps(answer.summaries.map((s) => ({ ...s, time: Date.parse(s.time) })), window, bucket, pace).flat() };
+  const steps = answer.summaries.map((s) => ({ ...s, time: Date.parse(s.time) }));
+  return { ...answer, judge: (stopped) => ({ ...answer, each: lengthText(total.every), judged: judgeSteps(steps, window, bucket, pace, stopped).flat() }) };
 }
 
 // fetchFineSteps covers the readings again, since a step that an outage begins or ends in shows neither the load with it nor that without.
-async function fetchFineSteps(total, window, steps, sample, signal) {
+async function fetchFineSteps(total, window, steps, sample, stopped, signal) {
   if (steps.judged.length === 0) return steps;
   const bucket = lengthOf(total.every), from = Math.max(steps.judged[0].time, window.from), to = Math.min(window.clock.bucketEnd(steps.judged.at(-1).time, bucket), window.to);
   const every = bucketFor({ from, to }, Math.min(MAX_FINE_STEPS, (to - from) / MINUTE));
   if (3 * lengthOf(every) > bucket) return steps;
   const pace = Math.min(await fetchPaceBefore(sample, signal), MAX_FINE_STEPS * lengthOf(every));
-  const fine = await fetchSteps({ ...total, every }, { from, to, now: window.now, clock: window.clock }, pace, signal);
+  const fine = (await fetchSteps({ ...total, every }, { from, to, now: window.now, clock: window.clock }, pace, signal)).judge(stopped);
   return fine.missing?.length > 0 || fine.judged.some((s) => s.finished) ? fine : steps;
 }
 

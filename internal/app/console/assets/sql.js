@@ -3,7 +3,7 @@
 import { Latest, Refusal } from "./api.js";
 import { action, byId, fill, html, notice, prose, table } from "./dom.js";
 import { counted, whole } from "./format.js";
-import { go } from "./location.js";
+import { go, redirect } from "./location.js";
 import { clearPlot, showPlot } from "./plot.js";
 import { fetchFile, fetchRows, runsSQL } from "./statement.js";
 
@@ -16,36 +16,45 @@ const running = new Latest();
 let submitted = false;
 // shown is the statement in the address, which an answer on the page belongs to.
 let shown = null;
+// answer is the one on the page, and plotted the column that the address names.
+let answer = null, plotted;
 // file is the address of the last download.
 let file;
 
 form.addEventListener("submit", (event) => {
   event.preventDefault();
   submitted = true;
-  go("sql", { q: editor.value });
+  go("sql", { q: editor.value, plot: editor.value === shown ? plotted : null });
 });
 editor.addEventListener("keydown", (event) => {
   if (event.key !== "Enter" || !(event.ctrlKey || event.metaKey)) return;
   event.preventDefault();
   form.requestSubmit();
 });
-byId("sql-stop").addEventListener("click", () => {
-  leave();
-  fill(byId("sql-status"), "Stopped");
-});
+byId("sql-stop").addEventListener("click", stop);
 
-export function leave() {
+function stop() {
+  const ran = running.running;
   running.cancel();
   showWork();
+  if (ran) fill(byId("sql-status"), "Stopped");
 }
 
-export function show({ q }) {
+// A statement or a download goes on while another page is open.
+export function leave() {}
+
+const plot = () => showPlot(answer, plotted, (name) => redirect({ plot: name }));
+
+export function show({ q, plot: column }) {
   const runs = submitted;
-  submitted = false;
+  [submitted, plotted] = [false, column];
   document.title = "SQL · Meterline";
-  if (q === shown && !runs) return;
-  leave();
-  [shown, editor.value] = [q, q ?? EXAMPLE];
+  if (q === shown && !runs) {
+    if (answer) plot();
+    return;
+  }
+  stop();
+  [shown, editor.value, answer] = [q, q ?? EXAMPLE, null];
   clearPlot();
   for (const id of ["sql-notice", "sql-table"]) fill(byId(id));
   byId("sql-answer").hidden = true;
@@ -73,9 +82,10 @@ function work(what, task) {
 
 function run(text) {
   work("Running…", async (signal) => {
-    const began = performance.now(), answer = await fetchRows(text, signal);
+    const began = performance.now(), fetched = await fetchRows(text, signal);
     signal.throwIfAborted();
-    showAnswer(text, answer, performance.now() - began);
+    answer = fetched;
+    showAnswer(text, performance.now() - began);
   });
 }
 
@@ -93,13 +103,13 @@ function cellView(cell) {
   return html("td", {}, cell.text.slice(0, MAX_CELL_LETTERS), cell.text.length > MAX_CELL_LETTERS && html("span", { class: "null" }, "…"));
 }
 
-function showAnswer(text, answer, took) {
+function showAnswer(text, took) {
   const { names, rows, cut } = answer, listed = rows.slice(0, Math.min(MAX_TABLE_ROWS, Math.ceil(MAX_CELLS / names.length)));
   byId("sql-answer").hidden = false;
   fill(byId("sql-title"), cut && "The first ", counted(rows.length, "row"));
   fill(byId("sql-took"), `${whole(took)} ms`);
   byId("sql-cut").hidden = !cut;
   fill(byId("sql-downloads"), html("span", { class: "muted" }, "Download"), action("CSV", () => download(text, "csv")), action("Parquet", () => download(text, "parquet")));
-  showPlot(answer);
+  plot();
   fill(byId("sql-table"), rows.length > 0 && table(listed.length < rows.length && `The table has the first ${counted(listed.length, "row")}`, names, listed.map((row) => row.map(cellView))));
 }

@@ -33,12 +33,12 @@ function rampIn(run, ramp) {
 }
 
 // judgeSteps returns the window's runs. Each step is marked finished or not, and drawn
-// if it is finished or its run has nothing better.
-export function judgeSteps(steps, { from, to, now, clock }, bucket, pace) {
+// if it is finished or its run has nothing better. stopped says that no meter reports at the window's end.
+export function judgeSteps(steps, { from, to, now, clock }, bucket, pace, stopped) {
   const ramp = rampOf(bucket, pace), endOf = (step) => clock.bucketEnd(step.time, bucket);
   return runsOf(steps, pace).map((run) => {
-    // Meters that drop out of a run which reaches the present are news, and must show.
-    const ended = endOf(run.at(-1)) + NOW_SLACK_MS <= now;
+    // Meters that drop out of a run which reaches the present are news, and must show. Once all have, a warning says so.
+    const ended = stopped || endOf(run.at(-1)) + NOW_SLACK_MS <= now;
     // The ramp has room for a last step in which holds only run out.
     const rampOut = run.at(-1).count > 0 ? ramp - bucket : ramp;
     const ends = new Set([...rampIn(run, ramp), ...(ended ? rampIn(run.toReversed(), rampOut) : [])]);
