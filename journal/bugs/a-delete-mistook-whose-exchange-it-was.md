@@ -7,15 +7,16 @@
 | Feeder 2's readings had been deleted in windows, to be sent again. A delete of the same id's feeder 1 took feeder 2's exchange. | Any record with prints and no readings was taken for a refiled meter's that was being erased. | A delete notes in a record that it has spared it. Another feeder's delete takes only such a record, or one whose prints were among its own readings. |
 | A refiling multiplied the values, and the delete under the old feeder took the exchange. | A leg ran backwards, which passed for proof of a namesake. | It is no proof if the other feeder's step falls or leaps just there. |
 | After `delete --feeder 1`, feeder 2's measured 1,440 kWh became an estimated 3,400. | Only both feeders' readings show a namesake, and the delete judged after it had removed its own. | It looks at its own first. |
-| The same, where the namesake's readings came after the delete. That was a regression from 0.6.0. | Any step was marked if both legs ran forwards. | Not if the record has prints, neither matches, and it would give the step over ten times both its own rise and its neighbours' pace. |
+| The same, where the namesake's readings came after the delete. That was a regression from 0.6.0. | Any step was marked if both legs ran forwards. | Not if the record has prints, neither matches, and it would give the step over a hundred times both its own rise and its neighbours' pace. |
 
 **The note** is a half, added to the whole number that holds scope and prints. That fits a float's 53 bits, and version 6 drops it on reading, so no version is needed. The delete judges again after it, or two deletes at once could each leave the record to the other.
 
 **The first look is not stored.** An earlier attempt stopped at the need to store it, for a delete that fails halfway. But a repeat that lacks it only leaves a record, which is listed and can be withdrawn.
 For the same reason it is given up after a quarter of the wait for declarations, so the exchanges' range holds up no delete of readings for long.
 
-**Why the last rule is no bound on use.** [Such bounds failed](../exchanges-by-meter.md#decisions). To mislead this one, both printed readings must have been corrected or superseded, the step must have a tenfold burst,
+**Why the last rule is no bound on use.** [Such bounds failed](../exchanges-by-meter.md#decisions). To mislead this one, both printed readings must have been corrected or superseded, the step must have a hundredfold burst,
 and the new meter must end that burst just above where the old one began it.
+The first factor was ten, and gave a measured 12 for 32 in `TestAStepThatIsRefiledWithOtherValuesIsMarkedIfItLooksSound`, whose burst is 21-fold. A register of 48,000 kWh beside a namesake that uses 10 a day asks for thousands.
 
 **Costs.** A delete by feeder reads its exchanges once more, unless ids are unique, and writes and judges again those that it spares. A record that 0.6.0 spared outlasts its meter if its printed readings were corrected.
 

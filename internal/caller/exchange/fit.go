@@ -61,6 +61,9 @@ const (
 // slack is how many times their pace an exchange that explains a step may ask of the readings.
 const slack = 10
 
+// absurd is how many times a sound step's rise an exchange may ask of it and still mark it.
+const absurd = 100
+
 // Fits judges the Foreign records of some meters, on those of their feeders that are wanted. A record's own feeder is read only if it fits.
 func (s *Store) Fits(meters []*Meter, ids declared.IDs, wanted func(m *Meter, feeder string) bool) ([]Fit, error) {
 	return s.fitsThat(meters, ids, wanted, func(_ *Meter, f Fit, _ Sides) bool { return f.Verdict != Unfit })
@@ -171,7 +174,7 @@ func (m *Meter) closeness(f Fit, around Sides, ids declared.IDs, mayFall bool) c
 			return explaining
 		}
 		// To be this step's, it would take both prints to have been corrected, a burst of use, and a new meter that ends it just above the old one.
-		if f.Prints != 0 && !mayFall && !around.falls() && step >= 0 && moved > slack*max(step, fastest*took) {
+		if f.Prints != 0 && !mayFall && !around.falls() && step >= 0 && moved > absurd*max(step, fastest*took) {
 			return apart
 		}
 	}

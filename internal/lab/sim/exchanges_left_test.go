@@ -29,7 +29,7 @@ func (a *analyst) checkWeek(s swapped, feeder string, want float64) error {
 func TestADeletedFeedersExchangeLeavesItsNamesakeMeasured(t *testing.T) {
 	tellRefiling(t, undeclaredIDs, func(j *joiners, _ refiling) {
 		a, admin := &analyst{w: j.w, client: j.w.newClient()}, j.w.newClient()
-		alike, renewed := daily{-2: 100, -1: 101, 1: 102, 2: 103}, daily{-2: 5000, -1: 5001, 1: 1, 2: 2}
+		alike, renewed := daily{-2: 100, -1: 101, 1: 102, 2: 103}, daily{-2: 48000, -1: 48001, 1: 1, 2: 2}
 		for meter, c := range []struct {
 			own            daily
 			final, initial float64
@@ -37,9 +37,9 @@ func TestADeletedFeedersExchangeLeavesItsNamesakeMeasured(t *testing.T) {
 		}{
 			// The namesake could have passed through this one, so only the deleted readings tell.
 			{alike, 101.5, 101.25, daily{-2: 10, -1: 60, 1: 160, 2: 210}, nil},
-			{renewed, 5002, 0, daily{-2: 10, -1: 60, 1: 160, 2: 210}, nil},
-			{renewed, 5002, 0, daily{-2: 10, -1: 60}, daily{1: 160, 2: 210}},
-			{renewed, 5002, 0, daily{-2: 10}, daily{-1: 60, 1: 160, 2: 210}},
+			{renewed, 48002, 0, daily{-2: 10, -1: 60, 1: 160, 2: 210}, nil},
+			{renewed, 48002, 0, daily{-2: 10, -1: 60}, daily{1: 160, 2: 210}},
+			{renewed, 48002, 0, daily{-2: 10}, daily{-1: 60, 1: 160, 2: 210}},
 		} {
 			s := swapped{j, admin, j.point("", meter, 0).Series}
 			s.send("20", c.own)
