@@ -39,8 +39,14 @@ type AttributeQuery struct {
 }
 
 // AttributeNames returns, in order, those of all attributes that have been loaded.
+// While a loss may have taken some, or a restore has yet to bring them, it returns those that there are with a *PartialError.
 func (c *Client) AttributeNames(ctx context.Context) ([]string, error) {
 	return query.AttributeNames(ctx, c.remote)
+}
+
+// AttributeColumns is for this module's SQL, and no part of the public interface. It gives the names that there are, so that drivers can connect while some may be missing.
+func (c *Client) AttributeColumns(ctx context.Context) ([]string, error) {
+	return query.StoredAttributeNames(ctx, c.remote)
 }
 
 // Attributes gives periods by meter, feeder and time, and holds no list. An error comes last.

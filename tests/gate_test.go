@@ -40,6 +40,9 @@ func (c *cluster) wantRecordsRead(doubt string) {
 	for _, path := range []string{"/v1/attributes", "/v1/declarations/exchanges"} {
 		check(t, c.nodes[0].get(path).is(map[bool]int{true: http.StatusOK, false: http.StatusServiceUnavailable}[doubt == ""], doubt))
 	}
+	names, err := c.db.AttributeNames(t.Context())
+	_, partial := errors.AsType[*client.PartialError](err)
+	check(t, expect(partial == (doubt != "") && (partial || err == nil) && len(names) == 1, "the attributes' names are %q, with %v", names, err))
 	var first [2]error
 	for _, first[0] = range c.db.Attributes(t.Context(), client.AttributeQuery{}) {
 		break

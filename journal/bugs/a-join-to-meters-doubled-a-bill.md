@@ -20,6 +20,8 @@ If the rows differ in an attribute that the statement reads, it fails and names 
 So does one that `postgres_fdw` runs on its own side.
 
 **A hole in the first fix.** A model testing it found that `with m as (select * from meters)`, used twice, still doubled: such a query is held, with all its columns. One that reads only `meters` is now read anew for each use.
-One that also reads points is still held, since its uses must see the same readings. If it lists `feeder` of `meters`, as `*` does, it has both rows.
+One that also reads points is still held, since its uses must see the same readings. It was held with every column that it listed, so `*` still doubled. It now reads only those that some use needs, which are found before any subquery runs. That also saves memory.
+
+**Another hole,** found while mending that: a correlated subquery counted as a reader of every column. So a price that was looked up by `(select price from prices where name = m.tariff)` doubled the bill. It now reads only the columns that it names.
 
 **Tests.** `TestAJoinToMetersCountsNoReadingTwice` and `TestTheManualsStatementsOnUntidyMeters`.

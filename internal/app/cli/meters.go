@@ -46,11 +46,11 @@ func metersCommand() *cobra.Command {
 		}
 		ctx, stop := untilSignal(cmd.Context())
 		defer stop()
-		if query.Names, err = c.AttributeNames(ctx); err != nil {
+		var partial *client.PartialError
+		if query.Names, err = c.AttributeNames(ctx); err != nil && !errors.As(err, &partial) {
 			return err
 		}
 		zone, _ := o.Location() // checked with the query
-		var partial *client.PartialError
 		query.Partial = true
 		if err = o.write(func(out io.Writer) error {
 			if _, err := export.CopyAttributes(out, o.format, zone, query.Names, c.Attributes(ctx, query), false); !errors.As(err, &partial) {

@@ -156,15 +156,22 @@ func TestAJoinToMetersCountsNoReadingTwice(t *testing.T) {
 	u.run(0, "meter,feeder,transformer,phase\n1,14,T1,b\n", "meters", "load", "-")
 	const joined = " from readings r join meters m on r.meter = m.meter and time >= valid_from and time < valid_to "
 	for statement, want := range map[string]string{
-		"select count(*)" + joined:                                                                                             "1",
-		"select count(*)" + joined + "where tariff = 'flat'":                                                                   "1",
-		"select string_agg(tariff || transformer, ' ')" + joined:                                                               "flatT1",
-		"select count(*)" + joined + "where transformer is null":                                                               "0",
-		"with m as (select meter from meters) select count(*) from m join latest using (meter)":                                "1",
-		"select phase" + joined + "where m.feeder = r.feeder":                                                                  "b",
-		"with m as (select * from meters) select (select count(*) from m) || ' ' || count(*) from m join latest using (meter)": "2 1",
-		"select count(*) from meters":                                                                                          "2",
-		"select count(*)" + joined + "where (select count(*) from meters) = 2":                                                 "1",
+		"select count(*)" + joined:                                                                                                                                   "1",
+		"select count(*)" + joined + "where tariff = 'flat'":                                                                                                         "1",
+		"select string_agg(tariff || transformer, ' ')" + joined:                                                                                                     "flatT1",
+		"select count(*)" + joined + "where transformer is null":                                                                                                     "0",
+		"with m as (select meter from meters) select count(*) from m join latest using (meter)":                                                                      "1",
+		"select phase" + joined + "where m.feeder = r.feeder":                                                                                                        "b",
+		"with m as (select * from meters) select (select count(*) from m) || ' ' || count(*) from m join latest using (meter)":                                       "2 1",
+		"with j as (select *" + joined + ") select (select sum(value) from j) || ' ' || count(*) from j":                                                             "1 1",
+		"with j as (select *" + joined + ") select sum(a.value) from j a join j b using (time) where b.tariff = 'flat'":                                              "1",
+		"with j as (select *" + joined + "), k as (select * from j union all select * from j) select (select count(*) from k) + sum(value) from k":                   "4",
+		"with m as (select * from meters where meter = (select max(meter) from latest)) select (select count(*) from m) * count(*) from m join latest using (meter)": "1",
+		"select sum(value * (select price from (values ('flat', 3)) p (name, price) where name = m.tariff))" + joined:                                                "3",
+		"select count(*)" + joined + "where exists (select from unnest(array['T1']) t where exists (select where t = m.transformer))":                                "1",
+		"select count(*)" + joined + "where exists (select where m.feeder = r.feeder)":                                                                               "1",
+		"select count(*) from meters":                                          "2",
+		"select count(*)" + joined + "where (select count(*) from meters) = 2": "1",
 	} {
 		text, _ := u.run(0, "", "sql", statement, "--format", "csv")
 		if _, got, _ := strings.Cut(strings.TrimSpace(text), "\n"); got != want {

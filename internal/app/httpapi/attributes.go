@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"time"
@@ -24,7 +26,10 @@ func (a *API) attributes(rawQuery string, _ []string) (plan, error) {
 	format, formatErr := f.format(attributeFormats...)
 	q, err := f.selection().Attributes(f.Get("at"), time.Now())
 	return plan{format: format, class: flow.Scan, write: func(ctx context.Context, out *answer) (_ int64, err error) {
-		if q.Names, err = a.config.Client.AttributeNames(ctx); err != nil {
+		q.Names, err = a.config.Client.AttributeNames(ctx)
+		if partial, ok := errors.AsType[*client.PartialError](err); ok {
+			return 0, fmt.Errorf("%w: some attributes may be missing: %s", client.ErrUnavailable, partial.Missing[0].Reason)
+		} else if err != nil {
 			return 0, err
 		}
 		return export.CopyAttributes(out, out.format, time.UTC, q.Names, a.config.Client.Attributes(ctx, q), false)

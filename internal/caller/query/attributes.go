@@ -75,8 +75,17 @@ func (a *attributeReader) refusePatterns(where attribute.Where) error {
 	return nil
 }
 
-// AttributeNames returns, in order, those of all the attributes that have been loaded.
+// AttributeNames returns, in order, those of all the attributes that have been loaded. A *PartialError says that some may be missing.
 func AttributeNames(ctx context.Context, host Host) ([]string, error) {
+	a, err := (&run{host: host, ctx: ctx}).readAttributes(nil, true)
+	if err != nil {
+		return nil, err
+	}
+	return a.catalog.Names, a.end(nil, a.Lost)
+}
+
+// StoredAttributeNames does not ask whether any may be missing. It is for describing a table whose rows pass the gate.
+func StoredAttributeNames(ctx context.Context, host Host) ([]string, error) {
 	catalog, err := (&attributes.Store{Reader: &run{host: host, ctx: ctx}}).Catalog()
 	return catalog.Names, err
 }

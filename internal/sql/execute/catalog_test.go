@@ -20,7 +20,7 @@ import (
 // oneAttribute is a cluster whose meters have a phase, unless that range is down.
 type oneAttribute struct{ down bool }
 
-func (a oneAttribute) AttributeNames(context.Context) ([]string, error) {
+func (a oneAttribute) AttributeColumns(context.Context) ([]string, error) {
 	if a.down {
 		return nil, route.ErrUnavailable
 	}

@@ -47,21 +47,35 @@ func (c columns) within(from, count int) columns {
 	return part
 }
 
-// columnsIn returns those that some expressions use. A correlated subquery may use any.
+// columnsIn returns those that some expressions and their subqueries use.
 func columnsIn(list ...*expr) columns {
 	var listed []int
 	for _, e := range list {
-		if e != nil && e.Has(func(e *expr) bool {
-			if isColumn(e) {
-				listed = append(listed, e.Index)
-			}
-			return e.Correlated()
-		}) {
-			return everyColumn
+		if e != nil {
+			e.Has(func(e *expr) bool {
+				listed = appendColumns(listed, e, 0)
+				return false
+			})
 		}
 	}
 	return only(listed...)
 }
+
+// appendColumns adds those that a term uses of the row which is so many subqueries up.
+func appendColumns(listed []int, term *expr, up int) []int {
+	if term.Kind == algebra.Column && term.Up == up {
+		return append(listed, term.Index)
+	} else if !term.Correlated() {
+		return listed
+	}
+	for queries := []*algebra.Query{term.Query}; len(queries) > 0; queries = append(queries[1:], queries[0].Inputs()...) {
+		queries[0].EachTerm(func(e *expr) { listed = appendColumns(listed, e, up+1) })
+	}
+	return listed
+}
+
+// isTied reports whether an expression must stay at its step, since a subquery's columns cannot be renumbered.
+func isTied(e *expr) bool { return e.Has((*expr).Correlated) }
 
 // plainColumns returns those of some expressions that are just columns.
 func plainColumns(list []*expr) columns {

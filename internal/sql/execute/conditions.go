@@ -46,7 +46,7 @@ type conditions struct {
 // sideOf returns the side whose columns an expression uses, if it uses just one's.
 func (c *conditions) sideOf(e *expr) (side int, sole bool) {
 	used := columnsIn(e)
-	if used.all || len(used.listed) == 0 {
+	if isTied(e) || len(used.listed) == 0 {
 		return 0, false
 	}
 	side = int(bit(used.listed[0] >= c.width))
@@ -88,8 +88,7 @@ func (c *conditions) takeFilters(steps []algebra.Step) []algebra.Step {
 		case algebra.Filter:
 			left := slices.DeleteFunc(step.Condition.Conjuncts(), func(e *expr) bool {
 				for _, list := range slices.Backward(projections) {
-					used := columnsIn(e)
-					if used.all || slices.ContainsFunc(used.listed, func(i int) bool { return !isColumn(list[i]) }) {
+					if isTied(e) || slices.ContainsFunc(columnsIn(e).listed, func(i int) bool { return !isColumn(list[i]) }) {
 						return false
 					}
 					e = substitute(e, func(column *expr) *expr { return list[column.Index] })
@@ -108,7 +107,7 @@ func (c *conditions) takeFilter(e *expr) bool {
 	switch side, sole := c.sideOf(e); {
 	case sole && !c.kept[1-side]:
 		c.own[side] = append(c.own[side], c.local(e))
-	case c.kept == [2]bool{} && len(columnsIn(e).listed) > 0:
+	case c.kept == [2]bool{} && !isTied(e) && len(columnsIn(e).listed) > 0:
 		c.relate(e)
 	default:
 		return false

@@ -175,6 +175,13 @@ func (r *Run) isMember(v value.Value, array *expr) bool {
 	return set[string(r.key)]
 }
 
+func usedOfSubquery(e *expr) columns {
+	if e.Kind == algebra.Exists {
+		return columns{}
+	}
+	return only(0)
+}
+
 func (r *Run) subquery(e *expr, in row) value.Value {
 	memory := account{run: r}
 	r.outer = append(r.outer, in)
@@ -183,11 +190,7 @@ func (r *Run) subquery(e *expr, in row) value.Value {
 		memory.close()
 	}()
 	var values []value.Value
-	used := only(0)
-	if e.Kind == algebra.Exists {
-		used = columns{}
-	}
-	for found := range r.open(e.Query, demand{used: used}).batches {
+	for found := range r.open(e.Query, demand{used: usedOfSubquery(e)}).batches {
 		if e.Kind == algebra.Exists {
 			return value.OfBool(true)
 		} else if e.Kind == algebra.Scalar && len(values)+found.Len > 1 {

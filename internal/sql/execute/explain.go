@@ -12,6 +12,7 @@ import (
 // Explain says, in order, what the cluster does for a query and what is left to the gateway. With analyze it runs it too.
 func (r *Run) Explain(q *algebra.Query, analyze bool) []string {
 	began := time.Now()
+	r.statement = q
 	q = r.prepare(q)
 	lines := r.describe(q)
 	for _, line := range lines {

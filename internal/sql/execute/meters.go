@@ -19,7 +19,7 @@ import (
 func (e Engine) AttributeNames(ctx context.Context, env *value.Env) []string {
 	const readBytes = 64 << 10
 	env.Budget.Charge(readBytes) // so that it is no slight work, and passes a door
-	names, err := e.Attributes.AttributeNames(ctx)
+	names, err := e.Attributes.AttributeColumns(ctx)
 	checkRead(env, err)
 	return names
 }

@@ -27,6 +27,7 @@ func (r *Run) prepare(q *algebra.Query) *algebra.Query {
 	})
 	switch source := q.Source.(type) {
 	case algebra.Common:
+		defer r.setInJoin(r.heldOf(source.With).inJoin)()
 		ready.Source = algebra.Common{Query: r.prepare(source.Query), With: source.With}
 	case algebra.Scan:
 		source.Args = algebra.Map(source.Args, r.fold)

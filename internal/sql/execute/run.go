@@ -38,7 +38,7 @@ type Engine struct {
 	// Run starts a plan.
 	Run        func(context.Context, *plan.Plan) Answer
 	Attributes interface {
-		AttributeNames(context.Context) ([]string, error)
+		AttributeColumns(context.Context) ([]string, error)
 		SelectAttributes(context.Context, attribute.Selection) iter.Seq2[attribute.Period, error]
 	}
 }
@@ -63,7 +63,9 @@ type Run struct {
 	outer []row
 	// members has long constant arrays as sets.
 	members map[*expr]map[string]bool
-	held    map[*algebra.With]*store
+	// statement is the whole query, before it is prepared.
+	statement *algebra.Query
+	held      map[*algebra.With]*heldWith
 	// described is the catalogue with the attributes of the moment.
 	described func() catalog.Tables
 	key       []byte
@@ -77,6 +79,7 @@ type Run struct {
 
 // Batches runs a query. It lends each batch until it is asked for the next.
 func (r *Run) Batches(q *algebra.Query) iter.Seq[*vector.Batch] {
+	r.statement = q
 	return r.open(r.prepare(q), demand{used: everyColumn}).batches
 }
 

@@ -114,22 +114,6 @@ func (m *maker) flush() bool {
 	return true
 }
 
-// heldRows reads a WITH at its first use, and keeps its rows until the statement ends.
-func (r *Run) heldRows(common algebra.Common) *store {
-	all, read := r.held[common.With]
-	if !read {
-		all = r.store()
-		for b := range r.open(common.Query, demand{used: everyColumn}).batches {
-			all.add(b)
-		}
-		if r.held == nil {
-			r.held = map[*algebra.With]*store{}
-		}
-		r.held[common.With] = all
-	}
-	return all
-}
-
 func (r *Run) countMade(rows int) {
 	if r.made += rows; r.made > MaxMadeRows {
 		panic(sqlerr.New(sqlerr.PastLimit, "the statement's series and joins make more than the limit of %d rows", MaxMadeRows))
