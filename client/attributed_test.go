@@ -94,6 +94,9 @@ func (w *town) build(f *fake, id string, stays ...string) {
 			stay = 0
 		}
 		kw := float64(4 + len(w.houses) + w.r.IntN(3))
+		if w.onSlots {
+			kw += float64(2 * len(w.houses)) // a namesake's equal value would be taken for a copy
+		}
 		h.feeders, h.kw, h.kwh, register = append(h.feeders, stays[min(stay, len(stays)-1)]), append(h.kw, kw), append(h.kwh, register), register+kw/4
 	}
 	for first, end := 0, 0; first < townSlots; first = end {

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,8 +10,10 @@ import (
 
 	"meterline/client"
 	"meterline/internal/base/format"
-	"meterline/internal/lab/knownbug"
+	"meterline/internal/caller/route/routetest"
 	"meterline/internal/points/keys"
+	"meterline/internal/points/plan"
+	"meterline/internal/wire/protocol"
 	"meterline/internal/wire/transport"
 )
 
@@ -88,21 +91,96 @@ func TestAHoldLapsesOnlyFromVersion7(t *testing.T) {
 	}
 }
 
+// awayFor has a meter leave feeder 1 for some readings.
+func awayFor(t *testing.T, ids client.IDs, readings int) (*client.Client, time.Time) {
+	f, c := startWithIDs(t, ids)
+	must(t, c.DeclareChannel(t.Context(), quarterlyLoad))
+	at := dayNumber(10)
+	f.loadQuarters("1", at, -200, 0)
+	f.loadQuarters("2", at, 0, readings)
+	f.loadQuarters("1", at, readings, 200)
+	return c, at
+}
+
 // Its own feeder takes that for one missed reading.
-func TestKnownBugAMeterThatIsAwayForOneReadingCountsOnBothFeeders(t *testing.T) {
-	ask := func(away int) error {
-		f, c := startWithIDs(t, client.IDsUnique)
-		must(t, c.DeclareChannel(t.Context(), quarterlyLoad))
-		at := dayNumber(10)
-		f.loadQuarters("1", at, -200, 0)
-		f.loadQuarters("2", at, 0, away)
-		f.loadQuarters("1", at, away, 200)
-		rows := quartersOf(t, c, at, client.SummaryQuery{Query: client.Query{All: true}, ByFeeder: true})
-		if slices.Sort(rows); len(slices.Compact(slices.Clone(rows))) < len(rows) {
-			return fmt.Errorf("its feeders have %v", rows)
+func TestAMeterThatIsAwayForOneReadingCountsOnceOrIsMarked(t *testing.T) {
+	byFeeder, inAll := client.SummaryQuery{Query: client.Query{All: true}, ByFeeder: true}, client.SummaryQuery{Query: client.Query{All: true}, Total: true}
+	byMeter := totalOfFeeder("2")
+	byMeter.Meters = []string{"1"}
+	for _, each := range []struct {
+		ids  client.IDs
+		away int
+		q    client.SummaryQuery
+		want string
+	}{
+		{client.IDsUnique, 1, byFeeder, "[-1:10 0:10 1:10 2:10 0:0?]"},
+		{client.IDsUnique, 1, totalOfFeeder("2"), "[0:0?]"},
+		{client.IDsUnique, 1, byMeter, "[0:0?]"},
+		{client.IDsUndeclared, 1, totalOfFeeder("2"), "[0:10?]"},
+		{client.IDsPerFeeder, 1, totalOfFeeder("2"), "[0:10]"},
+		{client.IDsUnique, 1, inAll, "[-1:10 0:10 1:10 2:10]"},
+		{client.IDsUnique, 2, byFeeder, "[-1:10 2:10 0:10 1:10]"},
+	} {
+		c, at := awayFor(t, each.ids, each.away)
+		if rows := quartersOf(t, c, at, each.q); fmt.Sprint(rows) != each.want {
+			t.Errorf("with ids %v, and away for %d, %+v has %v, want %v", each.ids, each.away, each.q.Query, rows, each.want)
 		}
-		return nil
 	}
-	must(t, ask(2))
-	knownbug.Shows(t, ask(1))
+}
+
+func TestAReadingThatStandsAloneIsMeasuredIfNoOtherFeederHasItsTime(t *testing.T) {
+	for name, c := range map[string]struct {
+		ids      client.IDs
+		from, to int
+	}{"the meter was there before": {client.IDsUnique, -200, 0}, "a namesake misses nothing": {client.IDsUndeclared, -200, 200}} {
+		f, db := startWithIDs(t, c.ids)
+		must(t, db.DeclareChannel(t.Context(), quarterlyLoad))
+		f.loadQuarters("1", dayNumber(10), c.from, c.to)
+		f.loadQuarters("2", dayNumber(10), 0, 1)
+		if rows := quartersOf(t, db, dayNumber(10), totalOfFeeder("2")); fmt.Sprint(rows) != "[0:10]" {
+			t.Errorf("%s: it has %v", name, rows)
+		}
+	}
+}
+
+func TestAReadingThatStandsAloneIsEstimatedWhileItsOtherFeedersCannotBeRead(t *testing.T) {
+	for _, down := range []keys.Span{keys.DirectorySpace, keys.Feeders("1", "1")} {
+		synctest.Test(t, func(t *testing.T) {
+			f, c := startUniqueOnVirtualTime(t)
+			must(t, c.DeclareChannel(t.Context(), quarterlyLoad))
+			at := time.Now().Truncate(time.Hour).Add(-100 * time.Hour)
+			f.loadQuarters("1", at, -200, -100)
+			f.loadQuarters("2", at, 0, 1)
+			for _, key := range []keys.Key{down.Start, down.End} {
+				f.Split(key)
+			}
+			f.on(protocol.MethodScan, func(c call) ([][]byte, error) {
+				if down.Covers(routetest.Decode[protocol.ScanRequest](c.request).Selection.Span) {
+					return nil, errors.New("stopped")
+				}
+				return f.honest(c)
+			})
+			if rows := quartersOf(t, c, at, totalOfFeeder("2")); fmt.Sprint(rows) != "[0:10?]" {
+				t.Errorf("without %v it has %v", down, rows)
+			}
+		})
+	}
+}
+
+// One meter misses half of its readings, and another wanders.
+func TestStraysAreTheSameInEveryWindow(t *testing.T) {
+	eachDistrict(t, []time.Duration{100 * oneDay}, func(t *testing.T, s *district, c *client.Client) {
+		interval := oneOf(s, 15*time.Minute, time.Hour, 6*time.Hour, oneDay)
+		must(t, c.DeclareChannel(t.Context(), client.Channel{Name: "c", Kind: client.KindLoad, Interval: interval}))
+		for k := range time.Duration(80) {
+			if s.IntN(2) == 0 {
+				s.add("1", "7", s.begins.Add(k*interval), 5)
+			}
+			if s.IntN(8) > 0 {
+				s.add(oneOf(s, "1", "1", "1", "2", "3"), "8", s.begins.Add(k*interval), 5)
+			}
+		}
+		s.split()
+		s.compareWindows(t, c, plan.Loads, oneOf(s, 10*time.Minute, time.Hour, 6*time.Hour))
+	})
 }

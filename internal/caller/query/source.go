@@ -97,7 +97,7 @@ func (s *source) prepare(p *plan.Plan, facts *declared.Facts) (err error) {
 			r.outages = scan.Outages{}
 		}
 		if s.search = r.findOutages; p.Source == plan.Loads {
-			s.search = r.findFar
+			s.search = r.searchLoads
 			err = r.setPresent(request)
 		}
 		format.Put(&request.Digest.Coverage, true)

@@ -57,7 +57,7 @@ var ErrTotalTooLarge = fmt.Errorf("%w: the total has more than %d rows; use long
 func (q *Query) prepareDigest(request *Request) {
 	q.byMeter = len(request.Meters) > 0
 	switch kind := q.digest.Kind; {
-	case kind.Lists() || kind == digest.Fringes || kind == digest.Ends || kind == digest.ExchangePoints:
+	case kind.Lists() || kind == digest.Fringes || kind == digest.Ends || kind == digest.ExchangePoints || kind == digest.Lone:
 		q.copies = everyName
 	case request.EveryValue:
 	case kind == digest.Totals || kind == digest.Summaries && q.byMeter:

@@ -47,6 +47,8 @@ type Hold struct {
 	Measured  uint64
 	// Doubtful says that the next reading may be another meter's.
 	Doubtful bool
+	// Yields says that another feeder has its time, so that it only marks its buckets.
+	Yields bool
 }
 
 // IsAssumed reports whether the series shows no interval that the hold could go by.

@@ -26,3 +26,8 @@ func (d Interval) SilenceAfter(times []int64, i int) bool {
 	}
 	return !d.Hold(times, i).Followed
 }
+
+// StandsAlone reports whether reading i has no other within a limit.
+func StandsAlone(times []int64, i int, limit uint64) bool {
+	return (i+1 == len(times) || uint64(times[i+1]-times[i]) > limit) && (i == 0 || uint64(times[i]-times[i-1]) > limit)
+}

@@ -46,6 +46,7 @@ type Builder struct {
 	ender    ender
 	trimmer  Trimmer
 	sharer   sharer
+	loner    loner
 	mask     Mask
 	// stepper is set if the spec has Steps.
 	stepper Stepper
@@ -158,6 +159,9 @@ func (b *Builder) Add(r *run.Run) (skipTo []byte, err error) {
 			b.work += r.Count() / addedPerByte
 		}
 		return b.addToEnds(r)
+	}
+	if b.kind == Lone {
+		return b.addLone(r)
 	}
 	if b.kind == Stays {
 		return nil, b.addToStays(r)

@@ -214,7 +214,7 @@ func (g *Integrator) addHolds(limit int) {
 				return
 			}
 		}
-		if cadence.Reach <= i && i+1 == len(times) && times[i] < w.Now && uint64(times[i]-times[i-cadence.Reach]) <= cadence.LongestInterval {
+		if rule == 0 && cadence.Reach <= i && i+1 == len(times) && times[i] < w.Now && uint64(times[i]-times[i-cadence.Reach]) <= cadence.LongestInterval {
 			// A live meter's last reading surely holds for the rest of the window, unless the next is overdue. A slow one's hold may be only assumed.
 			if h := cadence.HoldAtMost(times, i, rule.SteadyBand(times[i-cadence.Reach:]).Longest()); h.Lapsed(times[i]).End > min(w.To, w.Now) {
 				g.AddHold(times[i], values[i], h)
@@ -222,7 +222,7 @@ func (g *Integrator) addHolds(limit int) {
 			}
 		}
 		if i+1 == len(times) || times[i+1] > w.From {
-			h := rule.Hold(times, i)
+			h := g.register.Declared.Hold(times, i)
 			g.AddHold(times[i], values[i], h)
 			g.MarkSilence(rule, times[i], h, cadence.NextAfter(times, i))
 		}

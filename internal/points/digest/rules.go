@@ -79,12 +79,17 @@ func (s *Spec) checkRules() error {
 	if uses, _ := s.Uses.Get(); !slices.IsSortedFunc(uses.List, CompareUses) {
 		return errors.New("the uses are out of order")
 	}
+	if strays, _ := s.Strays.Get(); !slices.IsSortedFunc(strays, CompareStrays) {
+		return errors.New("the strays are out of order")
+	}
 	return nil
 }
 
 // DeclarationOf returns all that is declared of a series.
 func (s *Spec) DeclarationOf(series string) (d estimator.Declaration) {
 	uses, _ := s.Uses.Get()
+	strays, _ := s.Strays.Get()
+	d.Strays = strays.of(series)
 	if d.Exchanges, d.UsedElsewhere = exchangesOf(s.Exchanges.List, series), uses.of(series); len(s.Rules) == 0 {
 		return d
 	}

@@ -150,7 +150,10 @@ func (s *Spreader) AddHold(time int64, value float64, h cadence.Hold) {
 	}
 	for t := max(time, w.From); t < marked && len(s.List) <= MaxRows; {
 		b := s.BucketOf(t)
-		if held := float64(min(end, b.to) - t); held > 0 {
+		if held := float64(min(end, b.to) - t); held > 0 && h.Yields {
+			share := s.of(b)
+			share.Reported, share.Estimated = share.Reported || t == time, true
+		} else if held > 0 {
 			share := s.of(b)
 			share.addHeld(value, held)
 			share.Reported, share.Doubtful = share.Reported || t == time || end >= b.to, share.Doubtful || h.Doubtful

@@ -17,7 +17,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple Spec Window Buckets Shift Outages SeriesSet Rule Exchanges Steps Bound Flanks Labels Uses Use
+//msgp:tuple Spec Window Buckets Shift Outages SeriesSet Rule Exchanges Steps Bound Flanks Labels Uses Use Stray
 //msgp:replace declared.Kind with:string
 //msgp:replace declared.IDs with:uint8
 //msgp:limit arrays:65536
@@ -56,12 +56,14 @@ const (
 	Ends
 	// Stays gives each series' blocks, as far as the flanks of the Window, which for an Increase are a register's. Since version 6.
 	Stays
+	// Lone gives a row for each reading in the Window that may have no other within the limit of its declared interval. Unless Listed, a series' first is enough. Since version 7.
+	Lone
 )
 
 var kindNames = [...]string{
 	"stored blocks", "summaries", "totals", "feeders' names", "meters' names", "channels' names", "latest readings", "directory entries",
 	"registers' courses", "series' edges", "exchanges", "meters on several feeders", "the plan's steps", "probed points", "registers' ends and exchanges",
-	"moved meters' stays",
+	"moved meters' stays", "readings that stand alone",
 }
 
 func (k Kind) String() string { return kindNames[k] }
@@ -129,6 +131,18 @@ type Spec struct {
 	AboveZero format.Field[format.V7, Understood]
 	// Uses has an increase mark the zeros of registers that were in use on feeders which it does not add up with theirs.
 	Uses format.Field[format.V7, Uses]
+	// Strays is for a total of loads.
+	Strays format.Field[format.V7, Strays]
+}
+
+// Strays ascend by series and time.
+type Strays []Stray
+
+// Stray is an estimator.Stray of some series.
+type Stray struct {
+	Series string
+	Time   int64
+	Sure   bool
 }
 
 // Uses says when some series' meters read above zero on other feeders.
@@ -286,7 +300,7 @@ func (s *Spec) Check() error {
 		return err
 	}
 	switch {
-	case s.Kind < Summaries || s.Kind > Stays:
+	case s.Kind < Summaries || s.Kind > Lone:
 		return fmt.Errorf("digest kind %d is unknown: the client may be newer than this node", s.Kind)
 	case slices.ContainsFunc(s.Meters, func(meter string) bool { return !s.Kind.isStartOfMeter(meter) }):
 		return errors.New("a meter to look up is malformed")

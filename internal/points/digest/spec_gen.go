@@ -1148,6 +1148,125 @@ func (z *Steps) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Stray) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, z.Series)
+	o = msgp.AppendInt64(o, z.Time)
+	o = msgp.AppendBool(o, z.Sure)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Stray) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Series, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Series")
+		return
+	}
+	z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Time")
+		return
+	}
+	z.Sure, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Sure")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Stray) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Series) + msgp.Int64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Strays) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendArrayHeader(o, uint32(len(z)))
+	for za0001 := range z {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendString(o, z[za0001].Series)
+		o = msgp.AppendInt64(o, z[za0001].Time)
+		o = msgp.AppendBool(o, z[za0001].Sure)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Strays) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0002 > z3dbb57c7limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap((*z)) >= int(zb0002) {
+		(*z) = (*z)[:zb0002]
+	} else {
+		(*z) = make(Strays, zb0002)
+	}
+	for zb0001 := range *z {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, zb0001)
+			return
+		}
+		if zb0003 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
+			return
+		}
+		(*z)[zb0001].Series, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, zb0001, "Series")
+			return
+		}
+		(*z)[zb0001].Time, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, zb0001, "Time")
+			return
+		}
+		(*z)[zb0001].Sure, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, zb0001, "Sure")
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Strays) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize
+	for zb0004 := range z {
+		s += 1 + msgp.StringPrefixSize + len(z[zb0004].Series) + msgp.Int64Size + msgp.BoolSize
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Time) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendInt64(o, int64(z))
@@ -1789,10 +1908,10 @@ type plainSpec Spec
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Spec) MarshalMsg(b []byte) ([]byte, error) {
-	if z.Extras.IsZero() && z.Coverage.IsZero() && z.Valid.IsZero() && z.Present.IsZero() && z.Labels.IsZero() && z.Lapses.IsZero() && z.Falls.IsZero() && z.AboveZero.IsZero() && z.Uses.IsZero() {
+	if z.Extras.IsZero() && z.Coverage.IsZero() && z.Valid.IsZero() && z.Present.IsZero() && z.Labels.IsZero() && z.Lapses.IsZero() && z.Falls.IsZero() && z.AboveZero.IsZero() && z.Uses.IsZero() && z.Strays.IsZero() {
 		return (*plainSpec)(z).MarshalMsg(b)
 	}
-	return format.AppendExtended(b, (*plainSpec)(z), format.SlotOf(&z.Extras), format.SlotOf(&z.Coverage), format.SlotOf(&z.Valid), format.SlotOf(&z.Present), format.SlotOf(&z.Labels), format.SlotOf(&z.Lapses), format.SlotOf(&z.Falls), format.SlotOf(&z.AboveZero), format.SlotOf(&z.Uses))
+	return format.AppendExtended(b, (*plainSpec)(z), format.SlotOf(&z.Extras), format.SlotOf(&z.Coverage), format.SlotOf(&z.Valid), format.SlotOf(&z.Present), format.SlotOf(&z.Labels), format.SlotOf(&z.Lapses), format.SlotOf(&z.Falls), format.SlotOf(&z.AboveZero), format.SlotOf(&z.Uses), format.SlotOf(&z.Strays))
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
@@ -1807,13 +1926,14 @@ func (z *Spec) UnmarshalMsg(b []byte) ([]byte, error) {
 	z.Falls = unset.Falls
 	z.AboveZero = unset.AboveZero
 	z.Uses = unset.Uses
+	z.Strays = unset.Strays
 	if !format.IsExtended(b) {
 		return (*plainSpec)(z).UnmarshalMsg(b)
 	}
-	return format.ReadExtended(b, (*plainSpec)(z), format.SlotOf(&z.Extras), format.SlotOf(&z.Coverage), format.SlotOf(&z.Valid), format.SlotOf(&z.Present), format.SlotOf(&z.Labels), format.SlotOf(&z.Lapses), format.SlotOf(&z.Falls), format.SlotOf(&z.AboveZero), format.SlotOf(&z.Uses))
+	return format.ReadExtended(b, (*plainSpec)(z), format.SlotOf(&z.Extras), format.SlotOf(&z.Coverage), format.SlotOf(&z.Valid), format.SlotOf(&z.Present), format.SlotOf(&z.Labels), format.SlotOf(&z.Lapses), format.SlotOf(&z.Falls), format.SlotOf(&z.AboveZero), format.SlotOf(&z.Uses), format.SlotOf(&z.Strays))
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Spec) Msgsize() int {
-	return format.SizeExtended((*plainSpec)(z), format.SlotOf(&z.Extras), format.SlotOf(&z.Coverage), format.SlotOf(&z.Valid), format.SlotOf(&z.Present), format.SlotOf(&z.Labels), format.SlotOf(&z.Lapses), format.SlotOf(&z.Falls), format.SlotOf(&z.AboveZero), format.SlotOf(&z.Uses))
+	return format.SizeExtended((*plainSpec)(z), format.SlotOf(&z.Extras), format.SlotOf(&z.Coverage), format.SlotOf(&z.Valid), format.SlotOf(&z.Present), format.SlotOf(&z.Labels), format.SlotOf(&z.Lapses), format.SlotOf(&z.Falls), format.SlotOf(&z.AboveZero), format.SlotOf(&z.Uses), format.SlotOf(&z.Strays))
 }

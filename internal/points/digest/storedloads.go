@@ -10,7 +10,7 @@ import (
 // ReadsFigures reports whether stored figures may stand in for blocks.
 func (b *Builder) ReadsFigures() bool {
 	buckets := &b.spec.Buckets
-	return b.kind == Totals && buckets.Seconds%3600 == 0 && buckets.Width%block.Hour == 0 || b.kind == Latest || b.kind == Ends || b.kind == Fringes
+	return b.kind == Totals && buckets.Seconds%3600 == 0 && buckets.Width%block.Hour == 0 || b.kind == Latest || b.kind == Ends || b.kind == Fringes || b.kind == Lone
 }
 
 // cutsOnlyAt reports whether some test passes every edge of a bucket, or of the window, after first and up to last. All must be edges of hours.
@@ -97,7 +97,7 @@ func (g *Integrator) addFigures(f *figures.Figures, next int64) {
 		share.Area, share.Covered, share.Reported = share.Area+area, share.Covered+float64(to-from), true
 	}, func(b figures.Break) {
 		if rule != 0 {
-			b.Hold = rule.Hold(times, b.At)
+			b.Hold = g.register.Declared.Hold(times, b.At)
 		}
 		g.AddHold(times[b.At], f.Readings.Values[b.At], b.Hold)
 		g.MarkSilence(rule, times[b.At], b.Hold, times[b.At+1])

@@ -45,7 +45,7 @@ func (s *Spec) WithBoundsOf(total *Spec) *Spec {
 }
 
 func (k Kind) judgesReadings() bool {
-	return k == Totals || k == Fringes || k == Ends || k == Courses || k == Stays
+	return k == Totals || k == Fringes || k == Ends || k == Courses || k == Stays || k == Lone
 }
 
 // Mask hides the values of one series after another that are no readings.

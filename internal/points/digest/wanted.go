@@ -8,9 +8,9 @@ import (
 	"meterline/internal/points/keys"
 )
 
-// Within returns the spec with only those of its meters, Probes, Outages, Exchanges, Uses and Labels that may have keys in a span.
+// Within returns the spec with only those of its meters, Probes, Outages, Exchanges, Uses, Strays and Labels that may have keys in a span.
 func (s *Spec) Within(span keys.Span) *Spec {
-	if s == nil || len(s.Meters) == 0 && s.Steps == nil && s.Labels.IsZero() && s.Uses.IsZero() && !s.Outages.namesAny() && len(s.Exchanges.List)+len(s.Probes)+len(s.Aside)+len(s.Forgotten) == 0 {
+	if s == nil || len(s.Meters) == 0 && s.Steps == nil && s.Labels.IsZero() && s.Uses.IsZero() && s.Strays.IsZero() && !s.Outages.namesAny() && len(s.Exchanges.List)+len(s.Probes)+len(s.Aside)+len(s.Forgotten) == 0 {
 		return s
 	}
 	within := *s
@@ -24,6 +24,7 @@ func (s *Spec) Within(span keys.Span) *Spec {
 	within.Exchanges.cutTo(span)
 	within.Labels.Change(func(l *Labels) { l.cutTo(span) })
 	within.Uses.Change(func(u *Uses) { u.cutTo(span) })
+	within.Strays.Change(func(all *Strays) { all.cutTo(span) })
 	return &within
 }
 

@@ -19,6 +19,26 @@ type Declaration struct {
 	Exchanges []Exchange
 	// UsedElsewhere ascends, and has times at which its meter may have read above zero on another feeder.
 	UsedElsewhere []int64
+	// Strays ascend.
+	Strays []Stray
+}
+
+// Stray is a load's reading whose time another feeder may count too. Sure says that it does, for the same meter.
+type Stray struct {
+	Time int64
+	Sure bool
+}
+
+// Hold returns that of reading i.
+func (d *Declaration) Hold(times []int64, i int) cadence.Hold {
+	h := d.Interval.Hold(times, i)
+	if h.Followed || len(d.Strays) == 0 {
+		return h
+	}
+	if at, strays := slices.BinarySearchFunc(d.Strays, times[i], func(s Stray, t int64) int { return cmp.Compare(s.Time, t) }); strays {
+		return cadence.Hold{End: h.Lapsed(times[i]).End, Estimated: true, Yields: d.Strays[at].Sure}
+	}
+	return h
 }
 
 // Schedule is the times at which a counter is reset.

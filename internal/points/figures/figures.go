@@ -137,6 +137,16 @@ func (f *Figures) Walk(steady func(from, to int64, area float64), broken func(Br
 	until(from, times[len(times)-1])
 }
 
+// HasNoLoneReading reports whether each surely has another within a limit.
+func (f *Figures) HasNoLoneReading(limit uint64) bool {
+	for i := 1; i < len(f.breaks); i++ {
+		if f.breaks[i].At == f.breaks[i-1].At+1 {
+			return false
+		}
+	}
+	return f.HasAreas && f.LongestGap <= limit
+}
+
 // IsSilentAt reports whether the step across an hour's edge in the block is a silence, or long.
 func (f *Figures) IsSilentAt(edge int64) bool {
 	return f.silences>>(uint64(edge-nextHour(f.First().Time))/block.Hour)&1 != 0
