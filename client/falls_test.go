@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/plan"
 )
@@ -65,18 +64,16 @@ func TestZerosFromAMetersFirstReadingAreTheSameInEveryWindow(t *testing.T) {
 	}
 }
 
-// It reads too low for three days and then zero for twelve. Only its return, 14 days after the day that is asked for, shows both to be false.
-func TestKnownBugAChainOfFaultsIsExplainedOnlyInALongWindow(t *testing.T) {
-	ask := func(zeros int) error {
+// It reads too low for three days, and then zero for weeks. Only its return shows both to be false.
+func TestAChainOfFaultsIsExplainedInEveryWindow(t *testing.T) {
+	for _, zeros := range []int{6, 12, 70} {
 		s, c := newDistrict(t, 0, 500*oneDay)
 		s.addHours("1", 0, 16, inUse)
 		s.addHours("1", 16, 19, func(hour int) int { return inUse(hour) - 2500 })
 		s.addHours("1", 19, 19+zeros, atZero)
-		s.addHours("1", 19+zeros, 50, inUse)
-		return s.differsOnDay(t, c, 17)
+		s.addHours("1", 19+zeros, 99, inUse)
+		must(t, s.differsOnDay(t, c, 17))
 	}
-	must(t, ask(6))
-	knownbug.Shows(t, ask(12))
 }
 
 func TestZerosThatAreKnownToBeTrueAreMeasured(t *testing.T) {

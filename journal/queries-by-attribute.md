@@ -48,7 +48,6 @@ Five nodes on eight very busy cores held a week of hourly readings of 2,000 mete
 
 The last has a row for each feeder, as the plain answer does, so each stretch of a moved meter takes a search of its feeders.
 
-## What is left
+## What was left
 
-- With undeclared ids, the parts of two meters that share an id and a value may be joined as one meter's. The sum is right, and `count`, `min` and `max` are a guess.
-- An undeclared id on over 16 feeders is not cut so, since each of its feeders would be read for every other's dates. Its readings can be missed or counted twice if they are refiled during a total.
+Namesakes' parts could be joined as one meter's, and an id on over 16 feeders was not cut at its other feeders' dates. Both were [mended later](bugs/namesakes-by-attribute.md).

@@ -10,17 +10,30 @@ import (
 	"time"
 
 	"meterline/client"
+	"meterline/internal/caller/remote"
+	"meterline/internal/caller/route"
+	"meterline/internal/cluster/setting"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 	"meterline/internal/wire/transport"
 )
 
+// declareUniqueUnchecked stands for an earlier release's command, or one whose look came just before a second value.
+func (c *cluster) declareUniqueUnchecked() {
+	declarer := remote.New(route.Config{Seeds: addrs(c.nodes)}, transport.NewPoolFor(transport.Security{}, addrs(c.nodes)), time.Minute)
+	defer declarer.Close()
+	check(c.t, setting.Set(c.t.Context(), declarer.Setting(remote.DeclarationsSetting), `{"ids":"unique"}`))
+	check(c.t, c.db.DeclareIDs(c.t.Context(), client.IDsUnique))
+}
+
 func TestWithUniqueIDsTheLastWriteSetsAReadingOnEveryFeeder(t *testing.T) {
 	c := startCluster(t, setup{})
 	c.send("m", "1@0=5 1@10=5 1@20=5 2@0=6 2@10=6 2@20=6")
 	check(t, c.nodes[0].post(copyLines("m", "@0=8")).is(http.StatusBadRequest, "name the feeder"))
-	check(t, c.db.DeclareIDs(t.Context(), client.IDsUnique))
+	check(t, c.command("declare", "ids", "unique").is(1, `meter "m" has different values of "p.kw" at 2026-01-01T00:00:00Z under feeders "1" and "2", as do at least 2 more`))
+	c.wantCopies("m", "1@0=5 1@10=5 1@20=5 2@0=6 2@10=6 2@20=6")
+	c.declareUniqueUnchecked()
 	// The two values that were stored before have no order, and stay until one is sent again.
 	check(t, c.command("query", "--meter", "m").is(1, "two values"))
 	c.send("m", "2@0=7 2@20=7")
@@ -119,6 +132,7 @@ func TestWithUniqueIDsABackupBringsNoSecondValue(t *testing.T) {
 	c, dest := startCluster(t, setup{}), t.TempDir()
 	c.send("m", "1@0=5 2@0=6")
 	c.backUp(dest)
+	c.send("m", "1@0=6")
 	check(t, c.db.DeclareIDs(t.Context(), client.IDsUnique))
 	c.send("m", "2@0=7")
 	c.wantCopies("m", "1@0=7 2@0=7")

@@ -18,7 +18,7 @@ The benchmark's checker ends a hold at the meter's next reading on any feeder ag
 **Rejected.** Looking each silent meter up in the directory: that is a call for every meter of an outage, which is when totals matter most. Only marking the extra time: the figure would stay wrong, and every outage would be a guess.
 Cutting an overdue hold at once: the current load would dip whenever readings were a little late.
 
-**What remains.** A meter that is away for just one reading looks, on its own feeder, like one that missed it. `TestKnownBugAMeterThatIsAwayForOneReadingCountsOnBothFeeders` shows that. Only the directory could tell.
+**What remains.** A meter that is away for just one reading looks, on its own feeder, like one that missed it. That was [mended later](a-meter-away-for-one-reading.md).
 
 **Tests.** `TestASwitchedMeterCountsOnOneFeederAtATime`, `TestAnOverdueMeterIsEstimatedInTheBucketsThatHaveEnded` and `TestAHoldLapsesOnlyFromVersion7`. The models of totals, and the tests that had the old hold's figures, have the new rule.
 

@@ -12,6 +12,13 @@ With ids undeclared, both points still come, each with its feeder. They may be t
 **Tried, and undone.** The declaration compared all moved meters, and was refused while values differed. With 30,000 of them it never ended within an HTTP request's time.
 It could not keep out a backup's values or a racing write's anyway.
 
-**What it costs.** Such a meter's points can be read only by feeder, or as a partial answer, until it is mended.
+**Tried again, and kept.** The declaration is now refused, and names a reading. The look reads only the first and last time of each moved meter's series, then the daily counts of those that overlap, and then the points of the days that two feeders share.
+That also stops a wrong `unique` before two namesakes overwrite each other. A write that races with the command, or a backup from before, can still leave two values, which queries name as above.
+
+COSTS
+
+`TestUniqueIDsAreRefusedJustIfAReadingHasTwoValues` shows it. Three tests had declared unique ids over two values. One now also requires the refusal, and two first make the values equal. The simulator's admin makes no such look, so that its writers' clashes still reach the ranges.
+
+**What two values cost.** Such a meter's points can be read only by feeder, or as a partial answer, until it is mended.
 
 **Tests.** `TestWithUniqueIDsTheLastWriteSetsAReadingOnEveryFeeder` and `TestAUniqueIDsTwoStoredValuesMakeNoWholeAnswer`.

@@ -170,6 +170,7 @@ func TestBrowserTellsANamesakeFromAMove(t *testing.T) {
 	must(t, s.client.DeclareIDs(t.Context(), client.IDsPerFeeder))
 	outage("a,d", "Silent 2 Reporting 1")
 
+	s.save(t, on("b", steady("a", 1, 0, 60, time.Minute, 5))) // or the ids could not be unique
 	must(t, s.client.DeclareIDs(t.Context(), client.IDsUnique))
 	outage("a", "Silent 0 Reporting 1 Moved to other feeders 1")
 	b.seeNoCaution(readings)

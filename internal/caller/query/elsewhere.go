@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meterline/internal/caller/read"
+	"meterline/internal/caller/scan"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/timeline"
@@ -79,17 +80,8 @@ func (s *outageSearch) compareDays(pairs []pair, times stretch) (left []pair, er
 	for _, p := range pairs {
 		series, found[p.own], found[p.other] = append(series, p.own, p.other), new(days), new(days)
 	}
-	spec := &digest.Spec{Kind: digest.Summaries, Valid: s.increase.Digest.Valid}
-	if spec.Buckets, err = digest.NewBuckets(time.Duration(oneDay), 0, time.UTC, times.from, times.to); err != nil {
-		return nil, err
-	}
-	rows := s.run.readWhatIsLeft(s.digestOf(inKeyOrder(series), times, spec))
-	for rows.Next() {
-		if d := rows.Digested(); found[d.Series] != nil {
-			found[d.Series].add(d.Rows)
-		}
-	}
-	if err := s.endRead(rows); err != nil {
+	gaps, err := s.readDays(inKeyOrder(series), times, func(series keys.Series, rows []digest.Row) { found[series].add(rows) })
+	if err != nil {
 		return nil, err
 	}
 	for _, p := range pairs {
@@ -100,7 +92,7 @@ func (s *outageSearch) compareDays(pairs []pair, times stretch) (left []pair, er
 		if left = append(left, p); times != (stretch{keys.MinTime, keys.MaxTime}) {
 			continue
 		}
-		if gapOver(rows.Gaps(), p.other) != nil {
+		if gapOver(gaps, p.other) != nil {
 			s.addUse(pair{own: p.own}, keys.MinTime)
 		}
 		for _, day := range uses {
@@ -108,6 +100,21 @@ func (s *outageSearch) compareDays(pairs []pair, times stretch) (left []pair, er
 		}
 	}
 	return left, nil
+}
+
+// readDays gives the summaries of some series' days in UTC. The series are in key order.
+func (s *outageSearch) readDays(series []keys.Series, times stretch, take func(keys.Series, []digest.Row)) (gaps []scan.Gap, err error) {
+	spec := &digest.Spec{Kind: digest.Summaries, Valid: s.increase.Digest.Valid}
+	if spec.Buckets, err = digest.NewBuckets(time.Duration(oneDay), 0, time.UTC, times.from, times.to); err != nil {
+		return nil, err
+	}
+	rows := s.run.readWhatIsLeft(s.digestOf(series, times, spec))
+	for rows.Next() {
+		if at, wanted := slices.BinarySearchFunc(series, rows.Digested().Series, compareSeries); wanted {
+			take(series[at], rows.Digested().Rows)
+		}
+	}
+	return rows.Gaps(), s.endRead(rows)
 }
 
 // add takes the next days. A missed reading makes a day's extremes NaN, but not always its ends.

@@ -55,17 +55,18 @@ func (s *outageSearch) noteArrival(each *step) {
 
 // followTrends makes those so far Far.
 func (s *outageSearch) followTrends() error {
-	r, falling, atZero := s.increase, s.falling, s.atZero
+	falling, atZero := s.falling, s.atZero
 	s.falling, s.atZero = nil, nil
 	lanes, err := s.lanesOf(slices.Concat(falling, atZero))
 	if err != nil {
 		return err
 	}
-	wide := timeline.Period{From: timeline.Before(r.From, estimator.FallMargin), To: timeline.After(r.To, estimator.FallMargin)}
 	for i, each := range falling {
-		own := inKeyOrder(append(lanes[i], each.Series))
-		s.fallen += len(own)
-		s.reachTo(own, wide)
+		lanes[i] = inKeyOrder(append(lanes[i], each.Series))
+		s.fallen += len(lanes[i])
+	}
+	if err := s.followChains(lanes[:len(falling)]); err != nil {
+		return err
 	}
 	unused, err := s.findUse(lanes[len(falling):], s.earlier)
 	if err == nil && !s.later[1].empty() {

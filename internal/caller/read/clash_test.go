@@ -9,7 +9,6 @@ import (
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
@@ -86,12 +85,4 @@ func TestAQueryForBothValuesHasNoGap(t *testing.T) {
 	if w.Run(); k.Op.Err() != nil || len(k.Rows) != 3 || len(k.Op.(*read.Query).Gaps()) > 0 {
 		t.Errorf("got %v and %v", k.Rows, k.Op.Err())
 	}
-}
-
-// Both writes and the declaration that followed them were acknowledged.
-func TestKnownBugTwoValuesFromBeforeUniqueIDsFailTheirMetersQuery(t *testing.T) {
-	w, _, request := clashingWorld(t)
-	k := w.StartQuery(request)
-	w.Run()
-	knownbug.Shows(t, k.Op.Err())
 }
