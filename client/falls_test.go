@@ -114,7 +114,8 @@ func TestAFallIsExplainedByTheSameReadingsInEveryWindow(t *testing.T) {
 }
 
 // addFaulty has 60 days of a register that is replaced, rolls over, and reads zero or wrongly for days. It may move.
-func (s *district) addFaulty(meter string) {
+// With atFaults it does so whenever a fault begins or ends.
+func (s *district) addFaulty(meter string, atFaults bool) {
 	perDay := oneOf(s, 1, 4, 24)
 	value, rate, bursts := math.Round(s.Float64()*90_000), oneOf(s, 0.5, 10, 200)/float64(perDay), oneOf(s, 1, 8)
 	feeder, moves, faults, falseFor, off := 1, s.IntN(2), 1+s.IntN(4), 0, 0.0
@@ -122,7 +123,11 @@ func (s *district) addFaulty(meter string) {
 		if s.IntN(bursts) == 0 {
 			value = math.Mod(value+2*rate*float64(bursts)*s.Float64(), 1e5)
 		}
-		if s.IntN(60*perDay) < faults {
+		faulty := s.IntN(60*perDay) < faults
+		if atFaults && (faulty || falseFor == 0 && k > 0) {
+			feeder++
+		}
+		if faulty {
 			switch s.IntN(5) {
 			case 0:
 				value = 0
@@ -146,12 +151,21 @@ func (s *district) addFaulty(meter string) {
 
 // Guesses may differ.
 func TestAFaultyRegistersDayThatIsMeasuredInOneWindowIsTheSameInAll(t *testing.T) {
+	compareFaultyDays(t, false)
+}
+
+func TestAFallAtAChangeOfFeederIsTheSameInEveryWindow(t *testing.T) { compareFaultyDays(t, true) }
+
+func compareFaultyDays(t *testing.T, movesAtFaults bool) {
 	for seed := range *fallSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
+			if movesAtFaults {
+				seed = 5*seed + 1 // those have unique ids
+			}
 			s, c := newDistrict(t, seed, 500*oneDay)
 			for _, meter := range []string{"6", "7", "8", "9"} {
-				s.addFaulty(meter)
+				s.addFaulty(meter, movesAtFaults)
 			}
 			s.split()
 			p := increasePlans[oneOf(s, "each meter", "meters")]

@@ -25,7 +25,7 @@ Zeros from a meter's very first reading had been forgotten, and were 42 of the 5
 
 **Rejected.** Marking four days around every fall needs no search, but in a trial it marked 56,529 days in place of 21,922. Reading twelve days of every register would triple the work of a short window.
 
-**What remains.** A chain of faults can be longer than any margin: `TestKnownBugAChainOfFaultsIsExplainedOnlyInALongWindow`. A fall just at a change of feeder is not named either, since each keeper sees one side of it.
+**What remained.** A chain of faults can be longer than any margin, and a fall just at a change of feeder was not named. Both were [mended later](a-chain-of-faults-outlasted-the-margin.md).
 
 **Tests.** `TestADayAmidLongFalseZerosIsEstimated`, `TestZerosFromAMetersFirstReadingAreTheSameInEveryWindow`, `TestAFallIsExplainedByTheSameReadingsInEveryWindow` and `TestAFaultyRegistersDayThatIsMeasuredInOneWindowIsTheSameInAll` fail without it. `TestZerosThatAreKnownToBeTrueAreMeasured` holds the other side.
 

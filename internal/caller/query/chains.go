@@ -28,6 +28,34 @@ type trouble struct {
 	falls bool
 }
 
+// findFallsAtMoves takes the series that may move. Each keeper sees only one side of such a fall.
+func (s *outageSearch) findFallsAtMoves() error {
+	registers, err := s.lanesOf(s.moving)
+	s.moving, registers = nil, slices.DeleteFunc(registers, func(lanes []keys.Series) bool { return len(lanes) < 2 || len(lanes) > maxVisited+1 })
+	var near stretch
+	near.from, near.to = s.increase.Digest.LookoutFor(s.increase.Digest.Margins())
+	for some := range slices.Chunk(registers, chainsPerLook) {
+		days, err := s.daysOf(some, near)
+		if err != nil {
+			return err
+		}
+		for _, lanes := range some {
+			if s.fallen+len(s.falling) < maxFallen && slices.ContainsFunc(troublesOf(lanes, days), func(t trouble) bool { return t.falls }) {
+				s.falling = append(s.falling, openSeries{Series: lanes[0]})
+			}
+		}
+	}
+	return err
+}
+
+func (s *outageSearch) daysOf(registers [][]keys.Series, times stretch) (map[keys.Series][]digest.Row, error) {
+	days := map[keys.Series][]digest.Row{}
+	_, err := s.readDays(inKeyOrder(slices.Concat(registers...)), times, func(series keys.Series, rows []digest.Row) {
+		days[series] = append(days[series], rows...)
+	})
+	return days, err
+}
+
 // followChains makes some registers Far. Each is given by its series.
 func (s *outageSearch) followChains(registers [][]keys.Series) error {
 	for _, margin := range []uint64{2 * estimator.FallMargin, chainStretch, ^uint64(0)} {
@@ -45,10 +73,7 @@ func (s *outageSearch) followChains(registers [][]keys.Series) error {
 
 // followWithin returns those whose chains may go on beyond some times.
 func (s *outageSearch) followWithin(registers [][]keys.Series, read stretch) (left [][]keys.Series, err error) {
-	days := map[keys.Series][]digest.Row{}
-	_, err = s.readDays(inKeyOrder(slices.Concat(registers...)), read, func(series keys.Series, rows []digest.Row) {
-		days[series] = append(days[series], rows...)
-	})
+	days, err := s.daysOf(registers, read)
 	for _, lanes := range registers {
 		reach := chainAround(troublesOf(lanes, days), s.increase.From, s.increase.To)
 		if read.from <= reach.From && reach.To <= read.to {

@@ -27,7 +27,7 @@ func (t *trend) add(part *digest.Trend, edges digest.Edges) {
 		return
 	}
 	t.Thin, t.Falls = t.Thin || part.Thin, t.Falls || part.Falls || t.Cut && part.Cut && part.First < t.Last
-	if !t.begun {
+	if t.MayMove = t.MayMove || part.MayMove; !t.begun {
 		t.AtZero = part.AtZero
 	}
 	t.begun, t.Cut, t.Last = true, part.Cut, part.Last
@@ -36,11 +36,13 @@ func (t *trend) add(part *digest.Trend, edges digest.Edges) {
 func (s *outageSearch) noteTrend(series keys.Series, t *trend) error {
 	if t.Falls && s.fallen+len(s.falling) < maxFallen {
 		s.falling = append(s.falling, openSeries{Series: series})
+	} else if t.MayMove {
+		s.moving = append(s.moving, openSeries{Series: series})
 	}
 	if t.AtZero {
 		s.atZero = append(s.atZero, openSeries{Series: series})
 	}
-	if len(s.falling)+len(s.atZero) < seriesPerLook {
+	if len(s.falling)+len(s.moving)+len(s.atZero) < seriesPerLook {
 		return nil
 	}
 	return s.followTrends()
@@ -55,6 +57,9 @@ func (s *outageSearch) noteArrival(each *step) {
 
 // followTrends makes those so far Far.
 func (s *outageSearch) followTrends() error {
+	if err := s.findFallsAtMoves(); err != nil {
+		return err
+	}
 	falling, atZero := s.falling, s.atZero
 	s.falling, s.atZero = nil, nil
 	lanes, err := s.lanesOf(slices.Concat(falling, atZero))

@@ -44,9 +44,9 @@ type outageSearch struct {
 	feeders map[string][]string
 	// suspects have yet to be looked into for their reach.
 	suspects []keys.Series
-	// falling and atZero have yet to be followed. fallen counts the series that are Far for a fall.
-	falling, atZero []openSeries
-	fallen          int
+	// falling, moving and atZero have yet to be followed. fallen counts the series that are Far for a fall.
+	falling, moving, atZero []openSeries
+	fallen                  int
 	// uses are those of the registers at zero on other feeders, and take usedBytes.
 	uses      []useElsewhere
 	usedBytes int

@@ -151,6 +151,7 @@ func TestADeclarationWaitsForDebts(t *testing.T) {
 		d.must(declared.IDsUnique)
 		d.mustWrite(d.point("30", 0, 0))
 		d.abandon(d.point("20", 0, 0), protocol.MethodScan)
+		d.reached = format.V6{} // an announcement would wait for it too
 		if w.await(func(then func(error)) { d.change(d.client, declared.IDsUndeclared, then) }) == nil {
 			w.failf("the ids have changed beside a debt")
 		}

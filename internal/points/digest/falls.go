@@ -42,13 +42,15 @@ type Trend struct {
 	Thin bool
 	// Falls says that it does so near an end of the window. AtZero says that it begins at zero, and stays there into the window.
 	Falls, AtZero bool
+	// MayMove says that it begins or ends near an end of the window. It may then fall from one feeder to another.
+	MayMove bool
 	// Cut says that it goes on in another part. First and Last are then the values at its ends.
 	Cut         bool
 	First, Last float64
 }
 
 // The bits of a record's last byte.
-const thinFlag, fallsFlag, atZeroFlag = 1, 2, 4
+const thinFlag, fallsFlag, atZeroFlag, mayMoveFlag = 1, 2, 4, 8
 
 // A series that falls more often is no register, and no margin would settle its figures.
 const mostFalls = 128
@@ -65,7 +67,12 @@ type fallWatch struct {
 	falls       int
 	// met says that it has a reading from the margin's start on, and risen that the first of those, or any in the margin, is not zero.
 	met, risen bool
+	// times are of its first run and its last. Those of a series that goes on at both ends cover whole.
+	times, whole timeline.Period
 }
+
+// dailyStep is the longest step of a daily register.
+const dailyStep = uint64(25 * time.Hour)
 
 // beginEnds starts a series. From then on the builder's times are the margins.
 func (b *Builder) beginEnds() {
@@ -77,6 +84,11 @@ func (b *Builder) beginEnds() {
 		if from == keys.MinTime {
 			e.watch.margin.To = from // it has no earlier margin, so only its first reading counts
 		}
+		until := e.lookout.To
+		if present, known := b.spec.Present.Get(); known {
+			until = min(until, int64(present))
+		}
+		e.watch.whole = timeline.Period{From: timeline.After(e.lookout.From, dailyStep), To: timeline.Before(until, dailyStep)}
 		declared := b.spec.DeclarationOf(string(b.series))
 		e.watch.watches = declared.RisesOnly()
 	}
@@ -89,6 +101,9 @@ func (w *fallWatch) wantsMore(time, present int64) bool {
 
 // watchRun takes the series' next run. Stored figures spare it most blocks.
 func (e *ender) watchRun(r *run.Run) error {
+	if e.watch.times.To = r.Last; !e.watch.found {
+		e.watch.times.From = r.First
+	}
 	switch w, stored := &e.watch, &e.figures; {
 	case !w.watches || w.falls > mostFalls:
 		return nil
@@ -132,6 +147,10 @@ func (w *fallWatch) flags() (flags byte) {
 	if w.met && !w.risen {
 		flags |= atZeroFlag
 	}
+	isNear := func(t int64) bool { return t < w.early || t >= w.late }
+	if w.found && w.falls <= mostFalls && (w.whole.From < w.times.From && isNear(w.times.From) || w.times.To < w.whole.To && isNear(w.times.To)) {
+		flags |= mayMoveFlag
+	}
 	return flags
 }
 
@@ -144,6 +163,7 @@ func (r *Reader) AppendEnds(dst Edges) (Edges, Trend) {
 	n, payload := len(r.payload), words(r.payload)
 	if n%8 == 1 {
 		t.Thin, t.Falls, t.AtZero = payload[n-1]&thinFlag != 0, payload[n-1]&fallsFlag != 0, payload[n-1]&atZeroFlag != 0
+		t.MayMove = payload[n-1]&mayMoveFlag != 0
 	}
 	if t.Cut = n == cutEndsBytes; !t.Cut {
 		return r.AppendEdges(dst), t
