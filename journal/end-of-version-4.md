@@ -38,7 +38,7 @@ At version 4 a debt could be older than another feeder's value, if it arose whil
 | **Remember the entry's index, and keep it in the log** | Each seat learns it by replaying. Two lines hold up the floor and splits until such debts are paid. |
 
 Only the last was built. The cost is that a sound correction which the stop cut off is not passed on either. It was never acknowledged, a query by meter names it, and sending it again mends it.
-A snapshot that an accepted loss makes while such a debt is unpaid forgets its age.
+A snapshot that an accepted loss makes while such a debt is unpaid forgets its age. But [no debt from before a loss](bugs/a-loss-brought-a-paid-debt-back.md) now overwrites anything.
 
 ## What was nearly missed
 

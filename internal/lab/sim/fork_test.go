@@ -589,8 +589,8 @@ func TestWritesThatFiveOldDisksTakeAreOnlySetAside(t *testing.T) {
 	})
 }
 
-// destroyEverySeat gives a range five machines of its own, and stops them for good.
-func (w *world) destroyEverySeat(id cluster.RangeID) (five []*machine, lost cluster.Descriptor) {
+// setApart gives a range five machines of its own.
+func (w *world) setApart(id cluster.RangeID) (five []*machine) {
 	for _, m := range w.machines {
 		m.unlucky = true
 	}
@@ -602,6 +602,12 @@ func (w *world) destroyEverySeat(id cluster.RangeID) (five []*machine, lost clus
 		w.replace(id, from, to, seat.Keeper)
 		w.heal()
 	}
+	return five
+}
+
+// destroyEverySeat stops those for good.
+func (w *world) destroyEverySeat(id cluster.RangeID) (five []*machine, lost cluster.Descriptor) {
+	five = w.setApart(id)
 	w.writeTimes(20)
 	lost = w.settled(id).Descriptor
 	w.lossAccepted = true

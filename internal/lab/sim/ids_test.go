@@ -283,6 +283,10 @@ func TestAWriteFromBeforeFeedersWereJoinedFindsItsReading(t *testing.T) {
 
 var idsBugs = []plantedBug{
 	{
+		name: "pay again a debt that a loss has brought back", file: "node/replica/rangestate/ids.go", old: "index > s.LossAccepted",
+		new: "(BUG || index > s.LossAccepted)", story: "TestADebtThatALossBringsBackUndoesNoLaterWrite",
+	},
+	{
 		name: "end unique ids amid a payment", file: "caller/declaring/declare.go", old: "coming := rule; coming.Announced",
 		new: "coming := rule; !BUG && coming.Announced", story: "TestACorrectionReachesAllFeedersOrNoneAsIDsBecomeUndeclared",
 	},

@@ -13,10 +13,10 @@ func (s *State) hearsEnds() bool { return s.Version() >= format.V5{}.Version() }
 // HearsLast reports whether the range is told that after all others.
 func (s *State) HearsLast() bool { return s.Descriptor.Span.Covers(turns.LastToHear) }
 
-// Amends is turns.Job.Amends for the debts of an entry.
+// Amends is turns.Job.Amends for the debts of an entry. One from before an accepted loss may have been paid, and another feeder written since.
 func (s *State) Amends(index uint64) bool {
 	before, ending := s.Turns.AmendsBefore.Get()
-	return s.Turns.Rule.IDs == declared.IDsUnique && s.Turns.Rule.Everywhere && (!ending || index < uint64(before))
+	return s.Turns.Rule.IDs == declared.IDsUnique && s.Turns.Rule.Everywhere && (!ending || index < uint64(before)) && index > s.LossAccepted
 }
 
 // announce has later debts leave other named feeders alone. Otherwise a payer could reach only those that have yet to hear the new rule.
