@@ -32,6 +32,8 @@ type farSearch struct {
 	merges bool
 	// suspects then has the series of the last look on which their other feeders could bear.
 	suspects []keys.Series
+	// brief has, in key order, the misfits of the last look that would fit if they had no other readings within the horizon.
+	brief []keys.Series
 }
 
 // clockSlack is how far apart sound clocks may seem, with all that Host.Present allows for timers.
@@ -65,8 +67,11 @@ func (r *run) findFar(total *read.Request) error {
 	}
 	far, err := s.misfits(total.Meters, total.Spans, first)
 	suspects := inKeyOrder(s.suspects)
+	s.suspects = nil
+	if err == nil && !s.unsure && 2*len(s.brief) > len(far.Series) {
+		err = s.dropBrief(&far, stretch{horizon.from, first.from}, stretch{first.to, horizon.to})
+	}
 	if err == nil && !s.unsure && len(far.Series) > 0 {
-		// Most have only begun or ended near the window.
 		if meters := s.listOf(far.Series); meters != nil {
 			far, err = s.misfits(meters, total.Spans, horizon)
 		} else {
@@ -80,6 +85,35 @@ func (r *run) findFar(total *read.Request) error {
 		total.Far.Series, total.Far.Runs, total.Far.Reach = inKeyOrder(far.Series), far.Runs, far.Reach
 	}
 	return err
+}
+
+// dropBrief is for the misfits that have only begun or ended near the window, as all do that change feeder. It reads just the times that the first look
+// has not, which lie in a few files, and drops those that have no reading there.
+func (s *farSearch) dropBrief(far *read.Far, unread ...stretch) error {
+	goesOn, gaps := map[keys.Series]bool{}, len(s.total.Far.Gaps)
+	for _, times := range unread {
+		if times.empty() {
+			continue
+		}
+		spec := digest.Spec{Kind: digest.Fringes, Window: digest.Window{From: times.from, To: times.to}, Group: digest.EachFeeder, Rules: s.total.Digest.Rules}
+		if err := s.readSeries(s.brief, times, spec, func(series keys.Series, _ *read.Digested) { goesOn[series] = true }); err != nil {
+			return err
+		}
+	}
+	if len(s.total.Far.Gaps) > gaps {
+		return nil
+	}
+	far.Series = slices.DeleteFunc(far.Series, func(series keys.Series) bool {
+		_, brief := slices.BinarySearchFunc(s.brief, series, compareSeries)
+		return brief && !goesOn[series]
+	})
+	runs := far.Runs
+	far.Runs = nil
+	for _, series := range far.Series {
+		far.Runs = append(far.Runs, runs.Near(series.Span())...)
+	}
+	far.Runs = slices.Compact(far.Runs)
+	return nil
 }
 
 // listOf returns the meters of some series, if they are many of a list. Those share scans, and still need none of the keys between them.
@@ -103,14 +137,20 @@ func (s *farSearch) misfits(meters []string, spans []keys.Span, times stretch) (
 	var edges digest.Edges
 	// adjoins says that little lies between the series and the last misfit, and inRun that a run ends with that.
 	adjoins, inRun := false, false
+	// Among other feeders, one that is silent may only have moved.
+	fitsBy := func(from, to int64) bool {
+		return (s.merges || edges.SilencesFit(spec, series.Key(), to)) && edges.HoldsFit(spec, series.Key(), from, to)
+	}
 	endSeries := func() (misfit bool) {
 		if s.merges && !edges.FitMargins(spec, series.Key(), times.from, times.to) {
 			s.suspects = append(s.suspects, series)
 			s.unsure = s.unsure || len(s.suspects) > 2*MaxFar
 		}
-		// Among other feeders, one that is silent may only have moved.
-		if (s.merges || edges.SilencesFit(spec, series.Key(), times.to)) && edges.HoldsFit(spec, series.Key(), times.from, times.to) {
+		if fitsBy(times.from, times.to) {
 			return false
+		}
+		if fitsBy(spec.Horizon()) {
+			s.brief = append(s.brief, series)
 		}
 		if adjoins && inRun {
 			far.Runs[len(far.Runs)-1].End = series.Span().End
@@ -120,7 +160,7 @@ func (s *farSearch) misfits(meters []string, spans []keys.Span, times stretch) (
 		far.Series, inRun = s.hold(far.Series, series), adjoins
 		return true
 	}
-	s.held, s.suspects = 0, nil
+	s.held, s.suspects, s.brief = 0, nil, nil
 	err = s.read(meters, spans, times, spec, func(part *read.Digested) {
 		if part.Series != series {
 			adjoins = endSeries() && part.Adjoins && len(s.total.Meters) == 0
@@ -129,7 +169,7 @@ func (s *farSearch) misfits(meters []string, spans []keys.Span, times stretch) (
 		edges = edges.Join(part.Edges, spec.Window)
 	})
 	endSeries()
-	far.Series = inKeyOrder(far.Series)
+	far.Series, s.brief = inKeyOrder(far.Series), inKeyOrder(s.brief)
 	return far, err
 }
 

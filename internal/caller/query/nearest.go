@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/scan"
@@ -44,21 +45,35 @@ type want struct {
 // side is some stretches that lead away from the window, and what has been found in them.
 type side struct {
 	stretches []stretch
-	found     map[seriesIn]sighting
+	found     map[keys.Series]*finds
 	// along are sought with any others, since they will be wanted next.
 	along []want
 	// aboveZero says that no other readings count.
 	aboveZero bool
 }
 
-// seriesIn has the place of a stretch.
-type seriesIn struct {
-	keys.Series
-	stretch int
+// finds has one series' sighting in each stretch where it has been sought. A side has up to three, and one for readings that are dated ahead.
+type finds [4]*sighting
+
+var nothing = new(sighting)
+
+// lead is a want, with what has been found of it.
+type lead struct {
+	want
+	*finds
 }
 
 func newSide(stretches ...stretch) *side {
-	return &side{stretches: stretches, found: map[seriesIn]sighting{}}
+	return &side{stretches: stretches, found: map[keys.Series]*finds{}}
+}
+
+func (d *side) findsOf(series keys.Series) *finds {
+	f := d.found[series]
+	if f == nil {
+		f = new(finds)
+		d.found[series] = f
+	}
+	return f
 }
 
 // noteEnds takes the times from a series' first reading within the margins to its last, and spares the reads that would find none.
@@ -66,21 +81,22 @@ func newSide(stretches ...stretch) *side {
 func (s *outageSearch) noteEnds(series keys.Series, times stretch, ahead bool) {
 	for _, d := range []*side{s.before, s.inside, s.after} {
 		if first := d.stretches[0]; first.to <= times.from || ahead && times.to <= first.from {
-			d.found[seriesIn{series, 0}] = sighting{}
+			d.findsOf(series)[0] = nothing
 		}
 	}
 }
 
 // within returns what has been found in the first so many stretches, and whether the next is needed.
-func (d *side) within(stretches int, w want) (seen sighting, wantsMore bool) {
-	for i := range stretches {
-		switch found := d.found[seriesIn{w.Series, i}]; {
+func (l *lead) within(stretches int) (seen sighting, wantsMore bool) {
+	for _, found := range l.finds[:stretches] {
+		switch {
+		case found == nil:
 		case found.times != nil:
-			if seen.distance, seen.times = cmp.Or(seen.distance, found.distance), append(seen.times, found.times...); len(seen.times) >= w.enough {
+			if seen.distance, seen.times = cmp.Or(seen.distance, found.distance), append(seen.times, found.times...); len(seen.times) >= l.enough {
 				return seen, false
 			}
 		case found.isHidden() && seen.times == nil:
-			return found, false
+			return *found, false
 		}
 	}
 	return seen, true
@@ -88,57 +104,64 @@ func (d *side) within(stretches int, w want) (seen sighting, wantsMore bool) {
 
 // nearest seeks each series in one of the first so many stretches after another, until it has enough.
 func (s *outageSearch) nearest(d *side, stretches int, wants []want) (map[keys.Series]sighting, error) {
-	sought := slices.Concat(wants, d.along)
+	leads := make([]lead, 0, len(wants)+len(d.along))
+	for _, w := range slices.Concat(wants, d.along) {
+		leads = append(leads, lead{w, d.findsOf(w.Series)})
+	}
 	d.along = nil
+	sought := slices.Clone(leads)
 	for i := range stretches {
 		if i == 1 {
-			sought = s.withoutFullMargins(d, sought)
+			sought = s.withoutFullMargins(sought)
 			if err := s.ruleOutBeyond(d, d.unknown(i, sought)); err != nil {
 				return nil, err
 			}
 		}
 		for some := range slices.Chunk(d.unknown(i, sought), seriesPerLook) {
-			if err := s.readEdges(d, i, some); err != nil {
+			if err := s.seek(d, i, some); err != nil {
 				return nil, err
 			}
 		}
 	}
-	found := make(map[keys.Series]sighting, len(wants))
-	for _, w := range wants {
-		if seen, _ := d.within(stretches, w); seen.distance != nowhere {
-			found[w.Series] = seen
+	found := map[keys.Series]sighting{}
+	for _, l := range leads[:len(wants)] {
+		if seen, _ := l.within(stretches); seen.distance != nowhere {
+			found[l.Series] = seen
 		}
 	}
 	return found, nil
 }
 
 // unknown returns, in key order, the series that have yet to be sought in a stretch.
-func (d *side) unknown(stretch int, wants []want) (series []keys.Series) {
-	for _, w := range wants {
-		_, known := d.found[seriesIn{w.Series, stretch}]
-		if _, wantsMore := d.within(stretch, w); wantsMore && !known && !d.stretches[stretch].empty() {
-			series = append(series, w.Series)
+func (d *side) unknown(stretch int, leads []lead) (series []keys.Series) {
+	for i := range leads {
+		if l := &leads[i]; l.finds[stretch] == nil && !d.stretches[stretch].empty() {
+			if _, wantsMore := l.within(stretch); wantsMore {
+				series = append(series, l.Series)
+			}
 		}
 	}
 	return inKeyOrder(series)
 }
 
 // withoutFullMargins drops the unique ids whose feeders together have enough readings in the nearer half of the margin. Its other half has all that those are judged by.
-func (s *outageSearch) withoutFullMargins(d *side, wants []want) []want {
+func (s *outageSearch) withoutFullMargins(leads []lead) []lead {
 	if !s.increase.Digest.HasUniqueIDs() {
-		return wants
+		return leads
 	}
 	times := map[keys.Series][]int64{}
 	near := digest.Window{From: timeline.Before(s.increase.From, estimator.Margin/2), To: timeline.After(s.increase.To, estimator.Margin/2)}
-	for _, w := range wants {
-		times[idOf(w.Series)] = append(times[idOf(w.Series)], d.found[seriesIn{w.Series, 0}].times...)
+	for _, l := range leads {
+		if found := l.finds[0]; found != nil && found.times != nil {
+			times[idOf(l.Series)] = append(times[idOf(l.Series)], found.times...)
+		}
 	}
 	for id, own := range times {
 		slices.Sort(own)
 		first, end := digest.Edges(own).Inside(near)
 		times[id] = slices.Compact(own[first:end])
 	}
-	return slices.DeleteFunc(wants, func(w want) bool { return len(times[idOf(w.Series)]) >= cadence.Lead })
+	return slices.DeleteFunc(leads, func(l lead) bool { return len(times[idOf(l.Series)]) >= cadence.Lead })
 }
 
 // ruleOutBeyond spares most series a read of each stretch beyond the margin. One listing shows that they have no point there, unless it has a gap.
@@ -157,8 +180,9 @@ func (s *outageSearch) ruleOutBeyond(d *side, series []keys.Series) error {
 			return err
 		}
 		for _, each := range some {
-			for i := 1; i < len(d.stretches) && !listed[each] && gapOver(gaps, each) == nil; i++ {
-				d.found[seriesIn{each, i}] = sighting{}
+			if !listed[each] && gapOver(gaps, each) == nil {
+				f := d.found[each]
+				*f = finds{f[0], nothing, nothing, nothing}
 			}
 		}
 	}
@@ -172,8 +196,42 @@ func gapOver(gaps []scan.Gap, series keys.Series) *scan.Gap {
 	return nil
 }
 
-func (s *outageSearch) readEdges(d *side, stretch int, some []keys.Series) error {
-	times := d.stretches[stretch]
+// justBeside is the part of a margin that has the nearest readings of most meters that have just moved. It lies in a few files, of dozens.
+const justBeside = uint64(2 * time.Hour)
+
+// seek notes what some series have in a stretch.
+func (s *outageSearch) seek(d *side, place int, some []keys.Series) error {
+	times, r := d.stretches[place], s.increase
+	// Only with unique ids does nothing go by the readings at the stretch's far end.
+	if place == 0 && d != s.inside && r.Digest.HasUniqueIDs() && len(some) > read.FewListed {
+		near := stretch{max(times.from, timeline.Before(r.From, justBeside)), min(times.to, timeline.After(r.To, justBeside))}
+		edges, _, err := s.readEdges(d, near, some)
+		if err != nil {
+			return err
+		}
+		for _, series := range some {
+			if own := edges[series]; len(own) >= cadence.Context {
+				d.found[series][0] = &sighting{distance: inMargin, times: own}
+			}
+		}
+		if some = slices.DeleteFunc(some, func(series keys.Series) bool { return d.found[series][0] != nil }); len(some) == 0 {
+			return nil
+		}
+	}
+	edges, gaps, err := s.readEdges(d, times, some)
+	for _, series := range some {
+		found := sighting{distance: beyondMargin, times: edges[series]}
+		if found.times == nil {
+			found.hiddenBy = gapOver(gaps, series)
+		} else if place == 0 {
+			found.distance = inMargin
+		}
+		d.found[series][place] = &found
+	}
+	return err
+}
+
+func (s *outageSearch) readEdges(d *side, times stretch, some []keys.Series) (map[keys.Series]digest.Edges, []scan.Gap, error) {
 	window, edges := digest.Window{From: times.from, To: times.to}, map[keys.Series]digest.Edges{}
 	spec := &digest.Spec{Kind: digest.Fringes, Window: window, Group: digest.EachFeeder}
 	if d.aboveZero {
@@ -185,23 +243,14 @@ func (s *outageSearch) readEdges(d *side, stretch int, some []keys.Series) error
 		edges[part.Series] = edges[part.Series].Join(part.Edges, window)
 	}
 	if err := s.endRead(rows); err != nil {
-		return err
+		return nil, nil, err
 	}
 	for _, gap := range rows.Gaps() {
 		if gap.Lost && !gap.WrittenOff() {
 			s.unfilled = append(s.unfilled, keys.Selection{Span: gap.Span, From: gap.Unfilled.From, To: gap.Unfilled.To})
 		}
 	}
-	for _, series := range some {
-		found := sighting{distance: beyondMargin, times: edges[series]}
-		if found.times == nil {
-			found.hiddenBy = gapOver(rows.Gaps(), series)
-		} else if stretch == 0 {
-			found.distance = inMargin
-		}
-		d.found[seriesIn{series, stretch}] = found
-	}
-	return nil
+	return edges, rows.Gaps(), nil
 }
 
 // digestOf takes series in key order. It goes round the feeders between them, which may be down, and in a short list round the other meters too.

@@ -2,10 +2,12 @@ package read
 
 import (
 	"slices"
+	"time"
 
 	"meterline/internal/caller/scan"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
+	"meterline/internal/points/timeline"
 )
 
 // maxCourses bounds the series that a sifting remembers. Past it, no feeder is ruled out.
@@ -19,7 +21,12 @@ type sifting struct {
 	// courses has each channel's, by feeder and meter.
 	courses map[keys.Series]map[string]digest.Course
 	count   int
+	// unseen is set during a first look near the window. It has the starts of the meters' keys that are to be read in full, unless that finds them.
+	unseen []string
 }
+
+// Most meters that have just moved have readings within nearMove of a window, on both feeders. To look there first pays if the window is no longer than shortWindow.
+const nearMove, shortWindow = uint64(2 * time.Hour), uint64(12 * time.Hour)
 
 // newSifting takes meters under their own feeders and under the others, in any order.
 func newSifting(q *Query, meters []keys.Series) *sifting {
@@ -29,9 +36,32 @@ func newSifting(q *Query, meters []keys.Series) *sifting {
 	}
 	slices.Sort(wanted)
 	wanted = slices.Compact(wanted)
-	// The feeders between them may be down or marked.
-	found := q.newFarScan((&digest.Spec{Kind: digest.Courses, Meters: wanted, IDs: q.digest.IDs}).WithBoundsOf(q.digest), without(SpansByFeeder(wanted), q.holes))
-	return &sifting{cursor: cursor{scan: found}, query: q, courses: map[keys.Series]map[string]digest.Course{}}
+	s := &sifting{query: q, courses: map[keys.Series]map[string]digest.Course{}}
+	// Of a unique id on a feeder that is not asked for, it matters only whether it has any reading.
+	unasked := slices.DeleteFunc(slices.Clone(wanted), func(meter string) bool { return q.admits(keys.Under(meter)) })
+	if w := &q.digest.Window; !q.digest.HasUniqueIDs() || len(unasked) <= FewListed || uint64(w.To-w.From) > shortWindow {
+		s.scan = q.newFarScan(s.digestOf(wanted))
+	} else {
+		near := q.selection
+		near.From, near.To = max(near.From, timeline.Before(w.From, nearMove)), min(near.To, timeline.After(w.To, nearMove))
+		spec, spans := s.digestOf(unasked)
+		s.scan, s.unseen = q.NewScan(near, spec, spans...), wanted
+	}
+	return s
+}
+
+// digestOf goes round the feeders between some meters, which may be down or marked.
+func (s *sifting) digestOf(meters []string) (*digest.Spec, []keys.Span) {
+	q := s.query
+	return (&digest.Spec{Kind: digest.Courses, Meters: meters, IDs: q.digest.IDs}).WithBoundsOf(q.digest), without(SpansByFeeder(meters), q.holes)
+}
+
+// readInFull follows the look near the window.
+func (s *sifting) readInFull() {
+	rest := slices.DeleteFunc(s.unseen, func(meter string) bool { return s.courses[nameOf(meter)] != nil })
+	s.scan.Close()
+	s.scan, s.unseen = s.query.newFarScan(s.digestOf(rest)), nil
+	s.step()
 }
 
 // SpansByFeeder takes the ascending starts of meters' keys, and returns a span for those of each feeder.
@@ -49,7 +79,12 @@ func SpansByFeeder(meters []string) (spans keys.Spans) {
 // read reports whether it has ended.
 func (s *sifting) read() (ended bool) {
 	for s.step(); s.count <= maxCourses; s.count++ {
-		if state := s.scan.Next(); state != scan.Ready {
+		state := s.scan.Next()
+		if state == scan.Finished && s.unseen != nil {
+			s.readInFull()
+			state = s.scan.Next()
+		}
+		if state != scan.Ready {
 			return state == scan.Finished
 		}
 		s.name(s.scan.Records.Series())

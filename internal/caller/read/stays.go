@@ -73,10 +73,11 @@ func (s *sharing) takeStays(c *cursor) scan.Progress {
 
 // suffice reports whether a meter's stays give the figures that all its readings would.
 func (s *sharing) suffice(each *share) bool {
-	q, m, points := s.query, each.read, 0
+	q, m, points, trimmed := s.query, each.read, 0, false
 	var channels []string
 	for _, c := range m.cursors {
 		for i := range c.blocks {
+			trimmed = trimmed || c.blocks[i].whole != timeline.Period{From: keys.MinTime, To: keys.MaxTime}
 			if points += c.blocks[i].Block.Count(); i == 0 || &c.blocks[i].Series[0] != &c.blocks[i-1].Series[0] {
 				channels = append(channels, c.blocks[i].channel())
 			}
@@ -85,6 +86,9 @@ func (s *sharing) suffice(each *share) bool {
 	_, reaches := q.far.Reach[m.meter]
 	if points > maxStayPoints || !s.far && (reaches || len(q.farChannels[m.meter]) > 0) {
 		return false
+	}
+	if q.digest.Increase && !trimmed && !s.looksUp {
+		return true
 	}
 	slices.Sort(channels)
 	s.judge.Spec = q.digest

@@ -18,6 +18,8 @@ const (
 	batchBytes = 1 << 20
 	// maxSifted bounds a batch's meters, each counted on all its feeders.
 	maxSifted = scan.MetersPerLookUp * (MaxOtherFeeders + 1)
+	// firstMoved meters' stays fit a shared scan, though a tenth of them fall and so are sent whole. One that does not fit is wasted.
+	firstMoved = 256
 )
 
 // knownPerBatch bounds their number. A batch of a listing is shorter, so that the first rows come soon.
@@ -109,7 +111,8 @@ type partReader interface {
 
 func newSurvey(q *Query, spans []keys.Span, known *Known) *survey {
 	s := &survey{query: q, rest: slices.Clone(spans), crowded: map[string]bool{}, sightings: sightings{of: map[string]*sighting{}, heeded: map[keys.Series][]string{}}}
-	if s.sharing = newSharing(q, false); known != nil {
+	s.sharing = newSharing(q, false)
+	if s.sharing.room = firstMoved; known != nil {
 		s.known, s.all = *known, known
 	} else {
 		s.listing = &cursor{scan: q.newFarScan(&digest.Spec{Kind: digest.Meters}, spans)}

@@ -29,12 +29,32 @@ func (h *Horizon) Add(span keys.Span, times timeline.Period) {
 
 // NewScan is NewMeterScan with the horizon.
 func (h *Horizon) NewScan(e *Group, selection keys.Selection, spec *digest.Spec, brief bool, spans []keys.Span) *Scan {
+	if spec != nil && len(spec.Aside) > 0 && len(spans) > 0 {
+		h = h.without(spec.Aside, keys.Spans(spans).Hull())
+	}
 	s := &Scan{Env: e, Digest: spec, brief: brief, later: h.cut(spans), selection: selection, horizon: *h}
 	if h.Flanks != nil {
 		s.trimmer = &digest.Trimmer{Flanks: *h.Flanks}
 	}
 	s.addLegs()
 	return s
+}
+
+// without returns the part that meets a span, less that of some meters which are not read. Each would cost two more calls.
+func (h *Horizon) without(meters []string, within keys.Span) *Horizon {
+	rest := &Horizon{Flanks: h.Flanks}
+	for at := h.firstAfter(within.Start); at < len(h.spans) && h.spans[at].Overlaps(within); at++ {
+		after := sort.Search(len(meters), func(i int) bool { return meters[i] > h.spans[at].Start.Series })
+		if after == 0 || !keys.Under(meters[after-1]).Covers(h.spans[at]) {
+			rest.Add(h.spans[at], h.times[at])
+		}
+	}
+	return rest
+}
+
+// firstAfter returns the place of the first span that ends after a key.
+func (h *Horizon) firstAfter(key keys.Key) int {
+	return sort.Search(len(h.spans), func(i int) bool { return key.Less(h.spans[i].End) })
 }
 
 // cut divides ascending spans, so that each is read to the horizon in full or not at all.
@@ -48,8 +68,7 @@ func (h *Horizon) cut(spans []keys.Span) []keys.Span {
 
 // widen takes the selection of a span that has been cut.
 func (h *Horizon) widen(selection keys.Selection) keys.Selection {
-	at := sort.Search(len(h.spans), func(i int) bool { return selection.Span.Start.Less(h.spans[i].End) })
-	if at < len(h.spans) && h.spans[at].Overlaps(selection.Span) {
+	if at := h.firstAfter(selection.Span.Start); at < len(h.spans) && h.spans[at].Overlaps(selection.Span) {
 		selection.From, selection.To = min(selection.From, h.times[at].From), max(selection.To, h.times[at].To)
 	}
 	return selection

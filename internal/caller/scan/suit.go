@@ -22,6 +22,8 @@ const (
 	longSeries = 5 * 24 * time.Hour
 	// A listing skips from name to name, which does not shorten the slices that it must open.
 	longListing = 6 * time.Hour
+	// Moved meters are few among the rest. Over longPick, slices of all the others cost more to open than their own series do to find.
+	longPick = 3 * 24 * time.Hour
 )
 
 // costsOf returns nil if any keeper will do. Now is the time of day, or MaxTime if that is not known.
@@ -37,8 +39,12 @@ func costsOf(sel *keys.Selection, spec *digest.Spec, now int64) *route.Costs {
 	switch one := keys.OneMeter(sel.Span); {
 	case from >= now-int64(alikeFor), one && !longer(time.Hour):
 		return nil
-	case one, longer(longSeries), spec != nil && spec.Kind.Lists() && longer(longListing):
+	case one, longer(longSeries), spec != nil && spec.Kind.Lists() && longer(longListing), picksMoved(spec) && longer(longPick):
 		return &alongSeries
 	}
 	return &acrossTime
+}
+
+func picksMoved(spec *digest.Spec) bool {
+	return spec != nil && spec.Picks() && (spec.Kind == digest.Stays || spec.Kind == digest.Courses || spec.Kind == digest.Fringes)
 }

@@ -51,6 +51,9 @@ type Lanes struct {
 	// stay is the readings from stayFrom on, as columns, as far as they have one lane to themselves.
 	stay     run.Points
 	stayFrom int
+	// inner has the readings that those from done on stand for, and spare is memory for the next meter's.
+	inner, spare run.Points
+	innerDone    int
 
 	overlaps  overlaps
 	elsewhere digest.Elsewhere
@@ -98,6 +101,8 @@ type laneReading struct {
 	lane *lane
 	// place counts the lane's earlier readings.
 	place int
+	// inner counts the readings straight after it that are in Lanes.inner.
+	inner int32
 	// shared says that other feeders have it too, and clashes that one has another value for a unique id.
 	shared, clashes bool
 }
@@ -238,7 +243,8 @@ func (l *Lanes) giveOut(limit int) {
 func (l *Lanes) forget() {
 	spent := max(l.done-rhythmReach, 0)
 	l.readings, l.done = slices.Delete(l.readings, 0, spent), l.done-spent
-	l.added = min(len(l.readings), laneSight)
+	l.inner.Discard(l.innerDone)
+	l.added, l.innerDone = min(len(l.readings)+len(l.inner.Times), laneSight), 0
 	l.series.forgetBefore(l.readings[0].Time)
 	for _, own := range l.lanes {
 		own.forgetBefore(l.readings[0].Time)
@@ -247,7 +253,7 @@ func (l *Lanes) forget() {
 
 func (l *Lanes) newMeter() *meter {
 	m := new(meter)
-	m.Elsewhere = &l.elsewhere
+	m.Elsewhere, m.Readings, l.spare = &l.elsewhere, l.spare, run.Points{}
 	l.meters = append(l.meters, m)
 	return m
 }
@@ -294,7 +300,9 @@ func (l *Lanes) Finish() (stays []Stay) {
 			l.lend(m, func(s *digest.Spreader) { m.Book(s, keys.MaxTime) })
 			l.passOn(m, m.open)
 		}
+		l.spare = m.Readings.Cut(0, 0)
 	}
+	l.inner, l.innerDone = l.inner.Cut(0, 0), 0
 	clear(l.lanes)
 	l.overlaps.reset()
 	l.firstLabel, l.spreader.Label = digest.NoLabel, digest.NoLabel

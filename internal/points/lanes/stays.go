@@ -13,6 +13,19 @@ import (
 
 // addRest takes readings that are later than all so far.
 func (l *Lanes) addRest(own *lane, p run.Points) {
+	// A unique register's go straight to its meter, but for those beside a run's ends, where another feeder's may clash.
+	const outerFirst, outerLast = 1, 3
+	if n := len(p.Times); l.spec.Increase && l.spec.HasUniqueIDs() && n > outerFirst+outerLast {
+		l.addEach(own, p.Cut(0, outerFirst))
+		inner := p.Cut(outerFirst, n-outerLast)
+		l.inner.Times, l.inner.Values = append(l.inner.Times, inner.Times...), append(l.inner.Values, inner.Values...)
+		l.readings[len(l.readings)-1].inner, l.added = int32(len(inner.Times)), l.added+len(inner.Times)
+		p = p.Cut(n-outerLast, n)
+	}
+	l.addEach(own, p)
+}
+
+func (l *Lanes) addEach(own *lane, p run.Points) {
 	times := &own.track
 	if l.spec.HasUniqueIDs() {
 		times = &l.series
@@ -70,6 +83,10 @@ func (l *Lanes) stayAt(i int) (rest run.Points, earlier int) {
 
 // giveRest follows the giving of reading i. It gives as many of the next before limit as need no judging, and returns their number.
 func (l *Lanes) giveRest(i, limit int) int {
+	if l.spec.Increase && l.spec.HasUniqueIDs() {
+		l.giveInner(&l.readings[i])
+		return 0
+	}
 	rest, earlier := l.stayAt(i)
 	if len(rest.Times) < 2 {
 		return 0
@@ -83,28 +100,35 @@ func (l *Lanes) giveRest(i, limit int) int {
 	return 0
 }
 
+// giveInner follows the giving of a unique register's reading.
+func (l *Lanes) giveInner(r *laneReading) {
+	if r.inner == 0 {
+		return
+	}
+	m, p := l.meters[0], l.inner.Cut(l.innerDone, l.innerDone+int(r.inner))
+	l.innerDone += int(r.inner)
+	if m.AddAll(p); r.lane.unasked {
+		m.Foreign = m.Foreign.With(timeline.Period{From: r.Time, To: p.Times[len(p.Times)-1]})
+	}
+	l.lend(m, func(s *digest.Spreader) { m.BookSome(s, digest.RegisterSight) })
+}
+
 // giveRises takes readings of which r is the first.
 func (l *Lanes) giveRises(r *laneReading, p run.Points) (n int) {
-	m, sight := r.lane.meter, digest.RegisterSight
+	m := r.lane.meter
 	if len(l.meters) == 1 {
 		m = l.meters[0]
 	}
 	if m == nil || m.source != r.lane || m.Readings.At(len(m.Readings.Times)-1) != r.Reading {
 		return 0
 	}
-	if n = len(p.Times) - 1; !l.spec.HasUniqueIDs() {
-		for n = 0; l.latest == m && n+1 < len(p.Values) && p.Values[n] <= p.Values[n+1]; {
-			n++
-		}
-		sight = max(sight/len(l.meters), 8*cadence.Context)
+	for l.latest == m && n+1 < len(p.Values) && p.Values[n] <= p.Values[n+1] {
+		n++
 	}
-	if n == 0 {
-		return 0
+	if n > 0 {
+		m.AddAll(p.Cut(1, n+1))
+		l.lend(m, func(s *digest.Spreader) { m.BookSome(s, max(digest.RegisterSight/len(l.meters), 8*cadence.Context)) })
 	}
-	if m.AddAll(p.Cut(1, n+1)); r.lane.unasked {
-		m.Foreign = m.Foreign.With(timeline.Period{From: r.Time, To: p.Times[n]})
-	}
-	l.lend(m, func(s *digest.Spreader) { m.BookSome(s, sight) })
 	return n
 }
 
