@@ -74,6 +74,9 @@ func (f *following) Run(turn *admission.Turn) {
 	defer r.calls.RUnlock()
 	reply.Congested = r.gate.Load(reply.Class).Congested
 	f.checked.Yield = turn.Yield
+	if hold := func() <-chan struct{} { return f.checked.Hold(turn.Aside) }; hold() != nil {
+		turn.Aside(func() { awaitPayment(hold, node.FollowDebtPatience, reply) })
+	}
 	answer := f.checked.Reply(turn.Aside)
 	frame, _ := answer.MarshalMsg(nil) // cannot fail: all fields are plain
 	reply.End(reply.Queue(true, frame))

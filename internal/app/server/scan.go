@@ -108,7 +108,7 @@ func (r *runner) stream(turn *admission.Turn, yield func(), job admission.Job, r
 		made := r.clock()
 		if frames.Hold() != nil {
 			disk.End() // a payer may need it
-			turn.Aside(func() { awaitPayment(frames, reply) })
+			turn.Aside(func() { awaitPayment(frames.Hold, replica.DebtPatience, reply) })
 		}
 		var parts [][]byte
 		parts, last = frames.Next(made-began > flow.Silence || reply.GivenUp())
@@ -129,10 +129,10 @@ func (r *runner) stream(turn *admission.Turn, yield func(), job admission.Job, r
 	}
 }
 
-func awaitPayment(frames *node.Frames, reply *transport.Reply) {
-	patience := time.NewTimer(replica.DebtPatience)
+func awaitPayment(hold func() (news <-chan struct{}), longest time.Duration, reply *transport.Reply) {
+	patience := time.NewTimer(longest)
 	defer patience.Stop()
-	for news := frames.Hold(); news != nil && !reply.GivenUp(); news = frames.Hold() {
+	for news := hold(); news != nil && !reply.GivenUp(); news = hold() {
 		select {
 		case <-news:
 		case <-patience.C:

@@ -95,10 +95,17 @@ func (m *machine) serveFollow(x *exchange) {
 	m.decode(x, &request)
 	m.post(node.Control, 0, func() {
 		m.node.CheckFollow(m.clock(), &request, func(checked *node.FollowCall) {
-			m.after(m.upTo(time.Millisecond), func() {
-				frame, _ := checked.Reply(nil).MarshalMsg(nil)
-				m.sendFrame(x, [][]byte{frame}, func() {})
-			})
+			m.after(m.upTo(time.Millisecond), func() { m.followOncePaid(x, checked, node.FollowDebtPatience) })
 		})
 	})
+}
+
+func (m *machine) followOncePaid(x *exchange, checked *node.FollowCall, patience time.Duration) {
+	if checked.Hold(nil) != nil && patience > 0 && !x.closed {
+		m.w.counts["copies' waits for debts"]++
+		m.after(debtPoll, func() { m.followOncePaid(x, checked, patience-debtPoll) })
+		return
+	}
+	frame, _ := checked.Reply(nil).MarshalMsg(nil)
+	m.sendFrame(x, [][]byte{frame}, func() {})
 }

@@ -269,11 +269,13 @@ func (m *machine) stream(x *exchange, frames *node.Frames, pause time.Duration) 
 	m.streamOncePaid(x, frames, pause, replica.DebtPatience)
 }
 
+// debtPoll is how often a reply that is held looks whether its debts have been paid.
+const debtPoll = 5 * time.Millisecond
+
 func (m *machine) streamOncePaid(x *exchange, frames *node.Frames, pause, patience time.Duration) {
-	const poll = 5 * time.Millisecond
 	if frames.Hold() != nil && patience > 0 && !x.closed {
 		m.w.counts["waits for debts"]++
-		m.after(poll, func() { m.streamOncePaid(x, frames, pause, patience-poll) })
+		m.after(debtPoll, func() { m.streamOncePaid(x, frames, pause, patience-debtPoll) })
 		return
 	}
 	parts, last := frames.Next(x.class == flow.Small || m.chance(0.02))

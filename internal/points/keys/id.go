@@ -97,6 +97,12 @@ func CompareIDs(a, b string) int {
 	if a == b {
 		return 0
 	}
+	if len(a) == len(b) {
+		_, first := numberOf(a)
+		if _, second := numberOf(b); first == second {
+			return strings.Compare(a, b)
+		}
+	}
 	var x, y [MaxIDLength + 2]byte
 	return strings.Compare(string(AppendID(x[:0], a)), string(AppendID(y[:0], b)))
 }
