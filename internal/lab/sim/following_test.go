@@ -9,6 +9,7 @@ import (
 
 	"meterline/internal/base/flow"
 	"meterline/internal/caller/read"
+	"meterline/internal/caller/settle"
 	"meterline/internal/cluster"
 	"meterline/internal/node"
 	"meterline/internal/node/replica"
@@ -327,6 +328,43 @@ func TestSlowKeepersAreNotAskedTwiceForACopy(t *testing.T) {
 		calls = 0
 		if ask(queries); calls == 0 || calls > queries*5/4 {
 			w.failf("%d queries made %d calls", queries, calls)
+		}
+	})
+}
+
+func TestACopysCheckWaitsBrieflyForADebt(t *testing.T) {
+	tellJoined(t, func(w *world, j *joiners, _ cluster.RangeID) {
+		j.mustWrite(j.point("", 0, 0), j.point("", 0, 1), j.point("20", 1, 0))
+		v := w.newWatcher(read.Following{Bytes: 16 << 20, Eager: true})
+		// ask has the payer go on after some time. The ledger knows nothing of these meters.
+		ask := func(paidAfter time.Duration) (points int, followed bool, took time.Duration) {
+			w.after(paidAfter, func() { w.holdsUpJobs = nil })
+			c, began := &client{w: w, number: v.driver.number, router: v.driver.router}, w.now
+			_ = w.await(func(then func(error)) {
+				c.runErrand(time.Minute, func(cluster settle.Cluster) {
+					q := cluster.Read(feederRequest(20), func(q *read.Query) bool { points += len(q.Columns().Times); return true })
+					w.complain(q.Err())
+					followed = q.Trace().Followed
+				}, func() { then(nil) })
+			})
+			return points, followed, w.now - began
+		}
+		for tries := 0; ; tries++ {
+			if _, followed, _ := ask(0); followed {
+				break
+			} else if w.runFor(200 * time.Millisecond); tries == 5 {
+				w.failf("no copy answers")
+			}
+		}
+		j.owe(j.point("20", 0, 0))
+		const brief = node.FollowDebtPatience / 2
+		if points, followed, took := ask(brief); points != 2 || !followed || took < brief {
+			w.failf("beside a brief debt: %d points after %v, from a copy: %v", points, took, followed)
+		}
+		j.owe(j.point("20", 0, 1))
+		const long = 8 * node.FollowDebtPatience
+		if points, followed, took := ask(long); points != 3 || followed || took < long {
+			w.failf("beside a long debt: %d points after %v, from a copy: %v", points, took, followed)
 		}
 	})
 }
