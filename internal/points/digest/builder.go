@@ -151,7 +151,8 @@ func (b *Builder) Add(r *run.Run) (skipTo []byte, err error) {
 	}
 	if b.kind == Fringes {
 		b.work += bytesPerRun + len(r.Times)/pointsPerByte
-		return nil, b.edger.addRun(r)
+		b.edger.addRun(r)
+		return nil, nil
 	}
 	if b.kind == Ends {
 		if b.work += bytesPerRun; b.ender.watch.watches && r.Figures == nil {
@@ -160,7 +161,8 @@ func (b *Builder) Add(r *run.Run) (skipTo []byte, err error) {
 		return b.addToEnds(r)
 	}
 	if b.kind == Stays {
-		return nil, b.addToStays(r)
+		b.addToStays(r)
+		return nil, nil
 	}
 	if b.kind == Latest {
 		b.work += bytesPerRun + len(r.Block)

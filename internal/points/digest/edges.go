@@ -166,12 +166,16 @@ type edger struct {
 	points, passed int
 }
 
-func (g *edger) addRun(r *run.Run) error {
-	if g.points += r.Count(); r.Block == nil && r.Source == nil {
-		r = new(run.OfBlock(r.Series, block.Append(nil, r.Times, r.Values)))
+func (g *edger) addRun(r *run.Run) {
+	g.runs, g.points = append(g.runs, keptBlockOf(r)), g.points+r.Count()
+}
+
+// keptBlockOf returns a run that outlasts r, and is still unread if r is.
+func keptBlockOf(r *run.Run) run.Run {
+	if r.Block == nil && r.Source == nil {
+		return run.OfBlock(r.Series, block.Append(nil, r.Times, r.Values))
 	}
-	g.runs = append(g.runs, r.Keep())
-	return nil
+	return r.Keep()
 }
 
 // isFinite reports whether all of a run's values surely are. Only such blocks have hours or figures.

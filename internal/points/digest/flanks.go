@@ -23,7 +23,8 @@ type Trimmer struct {
 	Flanks
 	// rising is for registers. Their flanks count changes, and end only where all earlier readings are lower, or all later ones higher.
 	rising  bool
-	blocks  []block.Block
+	blocks  []run.Run
+	hours   []block.Summary
 	mask    Mask
 	decoded run.Points
 	body    []byte
@@ -35,7 +36,7 @@ func (t *Trimmer) Narrow(r chunk.Reader, from, to int64) (int64, int64) {
 	defer t.reset()
 	t.mask.begin(t.Valid, r.Series())
 	for series, more := r.Series(), true; more && bytes.Equal(r.Series(), series); more = r.Next() {
-		t.blocks = append(t.blocks, r.Block())
+		t.blocks = append(t.blocks, run.OfBlock(nil, r.Block()))
 	}
 	return t.narrow(from, to)
 }
@@ -64,21 +65,21 @@ func (t *Trimmer) flank(from, to int64, direction int) (time int64, ends bool) {
 		return !t.rising || direction < 0 && other <= value || direction > 0 && other >= value
 	}
 	for at := start(len(t.blocks)); 0 <= at && at < len(t.blocks) && t.Readings > 0; at += direction {
-		b := t.blocks[at]
-		if first, last := b.Times(); last < from || first >= to {
+		b := &t.blocks[at]
+		if b.Last < from || b.First >= to {
 			continue
 		}
 		if left == 0 && !t.rising {
 			return time, true
 		}
 		if left == 0 {
-			if low, high := extremes([]clippedBlock{{Block: b}}); !isBeyond(low) || !isBeyond(high) {
+			if all := t.summaryOf(b); all.Count == 0 || !isBeyond(all.Min) || !isBeyond(all.Max) {
 				return 0, false
 			}
 			ends = true
 			continue
 		}
-		if t.decoded.Reset(); t.decoded.Append(&run.Run{Block: b}) != nil {
+		if t.decoded.Reset(); t.decoded.Append(b) != nil {
 			return 0, false
 		}
 		p := t.decoded.Between(from, to)
@@ -98,6 +99,21 @@ func (t *Trimmer) flank(from, to int64, direction int) (time int64, ends bool) {
 		}
 	}
 	return time, ends
+}
+
+// summaryOf leaves a block unread if it has stored hours. Its Count is 0 if the block cannot be read.
+func (t *Trimmer) summaryOf(b *run.Run) (all block.Summary) {
+	t.hours = t.hours[:0]
+	if b.Hours != nil {
+		t.hours, _ = b.Hours.Append(t.hours)
+	}
+	for _, hour := range t.hours {
+		all.Merge(hour)
+	}
+	if all.Count == 0 && b.Load() == nil {
+		return b.Block.Summary()
+	}
+	return all
 }
 
 // Trim returns a chunk without the blocks that are not needed. It is valid until the next call.

@@ -1,6 +1,8 @@
 package digest
 
 import (
+	"cmp"
+
 	"meterline/internal/points/block"
 	"meterline/internal/points/cadence"
 	"meterline/internal/points/keys"
@@ -17,22 +19,20 @@ const briefStay = 4096
 const stayWords = 2
 
 // addToStays is Builder.Add for that kind.
-func (b *Builder) addToStays(r *run.Run) error {
-	stored, err := blockOf(r)
-	b.trimmer.blocks, b.work = append(b.trimmer.blocks, stored), b.work+bytesPerRun
-	if w := &b.spec.Window; r.Last >= w.From && r.First < w.To {
-		b.work += len(stored)
-	} else {
-		b.work += len(stored) / storedBytesPerByte
+func (b *Builder) addToStays(r *run.Run) {
+	kept := keptBlockOf(r)
+	size := cmp.Or(len(kept.Block), kept.Count())
+	if w := &b.spec.Window; r.Last < w.From || r.First >= w.To {
+		size /= storedBytesPerByte
 	}
-	return err
+	b.trimmer.blocks, b.work = append(b.trimmer.blocks, kept), b.work+bytesPerRun+size
 }
 
 func (b *Builder) sendStays() error {
 	t, points := &b.trimmer, 0
 	defer t.reset()
-	for _, stored := range t.blocks {
-		points += stored.Count()
+	for i := range t.blocks {
+		points += t.blocks[i].Count()
 	}
 	from, to, whole := b.from, b.to, timeline.Period{From: keys.MinTime, To: keys.MaxTime}
 	if t.Flanks, t.rising = (Flanks{From: b.spec.Window.From, To: b.spec.Window.To, Readings: cadence.PauseLead}), b.spec.Increase; !t.rising || points > briefStay {
@@ -45,18 +45,24 @@ func (b *Builder) sendStays() error {
 		whole.To = to
 	}
 	t.body = appendWords(t.body[:0], []int64{whole.From, whole.To})
-	for _, stored := range t.blocks {
+	for i := range t.blocks {
+		r := &t.blocks[i]
+		if r.Last < from || r.First >= to {
+			continue
+		} else if err := r.Load(); err != nil {
+			return err
+		}
 		// It pays to pack a block anew if most of it is not needed.
-		if r := run.OfBlock(nil, stored); 4*r.CountBetween(from, to) > r.Count() {
-			t.body = append(t.body, stored...)
-		} else if r.Last >= from && r.First < to {
-			t.decoded.Reset()
-			if err := t.decoded.Append(&r); err != nil {
-				return err
-			}
-			if p := t.decoded.Between(from, to); len(p.Times) > 0 {
-				t.body = block.Append(t.body, p.Times, p.Values)
-			}
+		if 4*r.CountBetween(from, to) > r.Count() {
+			t.body = append(t.body, r.Block...)
+			continue
+		}
+		t.decoded.Reset()
+		if err := t.decoded.Append(r); err != nil {
+			return err
+		}
+		if p := t.decoded.Between(from, to); len(p.Times) > 0 {
+			t.body = block.Append(t.body, p.Times, p.Values)
 		}
 	}
 	b.body = appendPayloadRecord(b.body, b.series, t.body)

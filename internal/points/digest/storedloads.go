@@ -3,6 +3,7 @@ package digest
 import (
 	"meterline/internal/points/block"
 	"meterline/internal/points/cadence"
+	"meterline/internal/points/estimator"
 	"meterline/internal/points/figures"
 	"meterline/internal/points/run"
 )
@@ -10,7 +11,10 @@ import (
 // ReadsFigures reports whether stored figures may stand in for blocks.
 func (b *Builder) ReadsFigures() bool {
 	buckets := &b.spec.Buckets
-	return b.kind == Totals && buckets.Seconds%3600 == 0 && buckets.Width%block.Hour == 0 || b.kind == Latest || b.kind == Ends || b.kind == Fringes
+	hourly := buckets.Seconds%3600 == 0 && buckets.Width%block.Hour == 0
+	// Whatever its buckets, a short increase is mostly margins.
+	w := &b.spec.Window
+	return b.kind == Totals && (hourly || b.spec.Increase && uint64(w.To-w.From) < estimator.Margin) || b.kind == Latest || b.kind == Ends || b.kind == Fringes
 }
 
 // cutsOnlyAt reports whether some test passes every edge of a bucket, or of the window, after first and up to last. All must be edges of hours.

@@ -35,6 +35,20 @@ func metersWithin(meters []string, span keys.Span) []string {
 	return meters[from:max(from, to)]
 }
 
+// Only returns the meters that are picked and not set aside, so that the store can pass over the others' pages.
+func (b *Builder) Only() (meters []string, known bool) {
+	if !b.picks || !slices.Contains([]Kind{Totals, Stays, Courses, Fringes, Channels, Meters}, b.kind) {
+		return nil, false
+	}
+	if len(b.aside) == 0 {
+		return b.wanted, true
+	}
+	return slices.DeleteFunc(slices.Clone(b.wanted), func(meter string) bool {
+		_, aside := slices.BinarySearch(b.aside, meter)
+		return aside
+	}), true
+}
+
 // skipUnwanted returns nil if a series is of a meter that is wanted, and otherwise the start of the next that is.
 func (b *Builder) skipUnwanted(series []byte) (skipTo []byte) {
 	for ; len(b.wanted) > 0; b.wanted = b.wanted[1:] {

@@ -105,6 +105,8 @@ type Selection struct {
 	Channels []string
 	// listed is Channels as a set, or nil.
 	listed map[string]bool
+	// sieve is nil unless Only has set it.
+	sieve *sieve
 }
 
 // Indexed returns s with a Window that takes no longer for many channels than for a few. Its Channels must not change.
@@ -127,7 +129,7 @@ func All(span Span) Selection { return Selection{Span: span, From: MinTime, To: 
 // and empty if the series is not selected.
 func (s *Selection) Window(series []byte) (from, to int64) {
 	start, end := s.Span.Start, s.Span.End
-	if string(series) < start.Series || string(series) > end.Series || !s.HasChannel(series) {
+	if string(series) < start.Series || string(series) > end.Series || !s.Admits(series) {
 		return 0, 0
 	}
 	from, to = s.From, s.To
@@ -156,6 +158,14 @@ func (s *Selection) Empty() bool {
 	meter := start[:len(start)-len(channel)]
 	return ok && len(s.Channels) > 0 && strings.HasPrefix(end, meter) &&
 		!slices.ContainsFunc(s.Channels, func(channel string) bool { return selects(meter, channel) })
+}
+
+// Sifts reports whether it may leave out series that lie inside its span.
+func (s *Selection) Sifts() bool { return len(s.Channels) > 0 || s.sieve != nil }
+
+// Admits reports whether it selects a series that lies inside its span.
+func (s *Selection) Admits(series []byte) bool {
+	return s.HasChannel(series) && (s.sieve == nil || s.sieve.meets(series, series))
 }
 
 // HasChannel reports whether a series is of a selected channel.

@@ -49,6 +49,7 @@ type anyReading struct{ orExchange, found bool }
 func (*anyReading) Kind() digest.Kind            { return digest.Channels }
 func (*anyReading) HasSteps() bool               { return false }
 func (*anyReading) ReadsFigures() bool           { return false }
+func (*anyReading) Only() ([]string, bool)       { return nil, false }
 func (*anyReading) Foresee([]byte) error         { return nil }
 func (*anyReading) Begin(keys.Key)               {}
 func (*anyReading) End(keys.Key) ([]byte, error) { return nil, nil }

@@ -13,6 +13,8 @@ type Digester interface {
 	Kind() digest.Kind
 	HasSteps() bool
 	ReadsFigures() bool
+	// Only may name the meters that it has any use for, by the ascending starts of their keys.
+	Only() (meters []string, known bool)
 	Begin(start keys.Key)
 	// Add must not keep r, but may keep its Block until End. It may say that the series before skipTo are not wanted.
 	Add(r *run.Run) (skipTo []byte, err error)
@@ -33,6 +35,9 @@ func (sc *Scan) NextDigest(d Digester) (Piece, error) {
 		r, kind := &sc.reader, d.Kind()
 		if r.hoursFirst, r.figuresFirst, r.namesOnly = kind != digest.Totals, d.ReadsFigures(), kind.Lists(); kind == digest.Latest {
 			sc.useRollCall()
+		}
+		if meters, known := d.Only(); known {
+			r.sel = r.sel.Only(meters)
 		}
 		if d.HasSteps() {
 			sc.calling = nil // its pieces would not name every series

@@ -95,7 +95,9 @@ func (c *Cursor) copyStreams() {
 	defer t.mu.RUnlock()
 	clear(c.copied)
 	c.copied, c.next, c.arena = c.copied[:0], 0, h.arena
-	if c.done = h.minTime >= c.sel.To || h.maxTime < c.sel.From; c.done {
+	var some bool
+	c.resume, some = c.sel.SkipFrom(c.resume)
+	if c.done = !some || h.minTime >= c.sel.To || h.maxTime < c.sel.From; c.done {
 		return
 	}
 	p, end := t.seek(c.resume), targetOf([]byte(c.sel.Span.End.Series)).high
@@ -142,7 +144,7 @@ func (c *Cursor) warm() {
 // openSeries returns the only run of a copied stream, or else sets c.series if it has any.
 func (c *Cursor) openSeries(i int) *run.Run {
 	s, from, to := &c.copied[i], c.sel.From, c.sel.To
-	if i == 0 || i == len(c.copied)-1 || len(c.sel.Channels) > 0 {
+	if i == 0 || i == len(c.copied)-1 || c.sel.Sifts() {
 		from, to = c.sel.Window(s.name)
 	}
 	if from >= to {

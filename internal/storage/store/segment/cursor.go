@@ -124,7 +124,7 @@ func (c *Cursor) nextRun() *run.Run {
 			if !c.inside {
 				c.from, c.to = c.sel.Window(c.run.Series)
 				c.done = c.from == c.to && string(c.run.Series) > c.sel.Span.End.Series
-			} else if c.from, c.to = c.sel.From, c.sel.To; !c.sel.HasChannel(c.run.Series) {
+			} else if c.from, c.to = c.sel.From, c.sel.To; !c.sel.Admits(c.run.Series) {
 				c.to = c.from
 			}
 		}

@@ -143,7 +143,7 @@ func (t *table) wanted(i int, sel *keys.Selection) bool {
 		from, to := sel.Window(series)
 		return from < to
 	}
-	return true
+	return !sel.Sifts() || sel.MayHaveBetween(series, t.series(i+1))
 }
 
 // startOf returns the least key that sel can select.

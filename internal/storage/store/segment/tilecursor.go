@@ -199,6 +199,9 @@ func (c *TileCursor) WantPages() {
 		if bytes > c.file.Ahead && (band%bandsTogether == 0 || c.file.Ahead == 0) {
 			break
 		}
+		if !root.wanted(band, &c.sel) {
+			continue
+		}
 		for i, end := c.index.cellsBetween(band, c.sel.From, c.sel.To); i < end; i++ {
 			place := c.index.cell(i)
 			c.wishes, bytes = append(c.wishes, place), bytes+place.size
