@@ -45,6 +45,7 @@ func costsOf(sel *keys.Selection, spec *digest.Spec, now int64) *route.Costs {
 	return &acrossTime
 }
 
+// picksMoved reports whether a digest is of moved meters, or goes round them.
 func picksMoved(spec *digest.Spec) bool {
-	return spec != nil && spec.Picks() && (spec.Kind == digest.Stays || spec.Kind == digest.Courses || spec.Kind == digest.Fringes)
+	return spec != nil && spec.Picks() && (spec.Kind == digest.Stays || spec.Kind == digest.Courses || spec.Kind == digest.Fringes || len(spec.Aside) > 0)
 }

@@ -16,6 +16,8 @@ type Leash struct {
 type Lead struct {
 	leash *Leash
 	left  int
+	// share is its part of all the cursors' bytes.
+	share float64
 	// spentIn is the series in which the bytes ran out.
 	spentIn []byte
 }
@@ -25,10 +27,13 @@ func (l *Leash) Reset(cursors int, from string) {
 	l.begun, l.end, l.leads = append(l.begun[:0], from...), nil, append(l.leads[:0], make([]Lead, cursors)...)
 }
 
-// Allow shares out the bytes that the cursors may look through from now on.
+// Weigh tells cursor i's share of all the bytes. With equal leads, a large one among dozens of small ones would end early, and have them all opened again.
+func (l *Leash) Weigh(i int, share float64) { l.leads[i].share = share }
+
+// Allow shares out the bytes that the cursors may look through from now on. Each gets an equal part at least, so they may come to twice as many.
 func (l *Leash) Allow(bytes int) {
-	for i := range l.leads {
-		l.leads[i] = Lead{leash: l, left: bytes / len(l.leads)}
+	for i, old := range l.leads {
+		l.leads[i] = Lead{leash: l, left: max(bytes/len(l.leads), int(old.share*float64(bytes))), share: old.share}
 	}
 }
 

@@ -124,13 +124,16 @@ func (r *reader) start() error {
 	if r.namesOnly || r.newestOnly {
 		r.names = append(r.names, make([]segment.NameCursor, n-len(r.names))...)
 	}
-	if r.reach > 0 {
-		r.leash.Reset(n, r.sel.Span.Start.Series)
-		r.leash.Allow(r.reach)
-	}
 	var total float64
 	for _, l := range r.layers {
 		total += l.bytesBetween(r.sel.From, r.sel.To)
+	}
+	if r.reach > 0 {
+		r.leash.Reset(n, r.sel.Span.Start.Series)
+		for rank, l := range r.layers {
+			r.leash.Weigh(rank, l.bytesBetween(r.sel.From, r.sel.To)/max(total, 1))
+		}
+		r.leash.Allow(r.reach)
 	}
 	r.borrowed = append(r.borrowed, make([]*file, n-len(r.borrowed))...)
 	var inRow float64
