@@ -145,6 +145,44 @@ func TestAListGivesTheFiguresOfItsMetersAlone(t *testing.T) {
 	})
 }
 
+// So many moved meters are first sought just beside the window. A short list's are not.
+func TestAFeedersManySwitchersHaveTheFiguresOfEachAlone(t *testing.T) {
+	eachDistrict(t, []time.Duration{500 * oneDay}, func(t *testing.T, s *district, c *client.Client) {
+		var meters []string
+		switched := s.begins.Add(20 * oneDay)
+		for meter := range 60 {
+			meters = append(meters, fmt.Sprint(meter))
+			step, value := oneOf(s, time.Minute, time.Minute, 20*time.Minute, oneDay), 5000.0
+			at := switched.Add(-oneOf(s, time.Minute, time.Hour, 12*time.Hour, 6*oneDay) - 100*step/oneOf(s, time.Duration(1), 10))
+			for _, feeder := range oneOf(s, []string{"2", "1"}, []string{"2", "1"}, []string{"3", "1"}, []string{"1", "2"}, []string{"1"}) {
+				for range oneOf(s, 3, 10, 100) {
+					at, value = at.Add(step), value+float64(s.IntN(40)-s.IntN(2))
+					s.add(feeder, meters[meter], at, value)
+				}
+				if at.Before(switched) {
+					at = switched
+				}
+			}
+		}
+		s.split()
+		for _, source := range []plan.Source{plan.Loads, plan.Increases} {
+			p := increasePlans["feeder 1"]
+			p.Source, p.Per, p.Bucket.Every = source, plan.PerMeter, 10*time.Minute
+			from := switched.Add(-oneOf(s, 0, 20*time.Minute, time.Hour))
+			got, want := s.bucketsOf(t, c, p, from, switched.Add(time.Hour)), map[bucketOfGroup]digest.Load{}
+			for p.Select.Meters = range slices.Chunk(meters, 6) {
+				for row, load := range s.bucketsOf(t, c, p, from, switched.Add(time.Hour)) {
+					row.feeder = "1"
+					want[row] = load
+				}
+			}
+			if err := differ(got, want); err != nil || len(got) == 0 {
+				t.Errorf("source %d gives %d rows: %v", source, len(got), err)
+			}
+		}
+	})
+}
+
 // They report every minute for four days, and then for five minutes on the next feeder.
 func TestSwitchedMetersShareAFewShortScans(t *testing.T) {
 	const count, readings = 100, 4*24*60 + 5

@@ -25,6 +25,8 @@ func TestCostsFollowTheShapeOfAScan(t *testing.T) {
 		"a feeder's old hour":     {feeder, now - 900*hour, now - 899*hour, nil, &acrossTime},
 		"a feeder since Monday":   {feeder, now - 72*hour, keys.MaxTime, nil, &acrossTime},
 		"the meters of that time": {feeder, now - 72*hour, keys.MaxTime, &digest.Spec{Kind: digest.Meters}, &alongSeries},
+		"a feeder's margins":      {feeder, now - 97*hour, keys.MaxTime, &digest.Spec{Kind: digest.Totals, Increase: true, Listed: true}, &acrossTime},
+		"its moved meters' stays": {feeder, now - 97*hour, keys.MaxTime, &digest.Spec{Kind: digest.Stays, Increase: true, Listed: true}, &alongSeries},
 		"all of a feeder":         {feeder, keys.MinTime, keys.MaxTime, nil, &alongSeries},
 	} {
 		if got := costsOf(&keys.Selection{Span: c.span, From: c.from, To: c.to}, c.spec, now); got != c.want {

@@ -34,3 +34,23 @@ func (b Block) AppendTimes(times []int64) (_ []int64, ok bool) {
 	}
 	return times[:had+n], true
 }
+
+// AppendValues is AppendTimes the other way round. It reports false, and appends nothing, unless the block HasOnlyDecimals.
+func (b Block) AppendValues(values []float64) (_ []float64, ok bool) {
+	var r reader
+	if !r.readHeader(b) {
+		return values, false
+	} else if ahead := r; !ahead.onlyDecimals() {
+		return values, false
+	}
+	d := r.decoder()
+	defer d.close()
+	var column valueColumn
+	had, n := len(values), d.header.count
+	values = slices.Grow(values, n)
+	d.values(&column)
+	if d.floats(&column, values[had:had+n]); d.bad {
+		return values, false
+	}
+	return values[:had+n], true
+}

@@ -20,6 +20,9 @@ func TestTimesAloneAreThoseOfFiniteValues(t *testing.T) {
 			}
 		}
 		b := Block(Append(nil, times, values))
+		if got, ok := b.AppendValues([]float64{7}); ok != b.HasOnlyDecimals() || ok && !slices.Equal(got[1:], values) {
+			t.Fatalf("got %v, want %v", got[1:], values)
+		}
 		got, ok := b.AppendTimes([]int64{7})
 		if sum := SumOf(values); (ok || b.HasOnlyDecimals()) && (math.IsNaN(sum) || math.IsInf(sum, 0)) {
 			t.Fatalf("%v pass for finite", values)

@@ -100,6 +100,17 @@ func (e *ender) watchRun(r *run.Run) error {
 		return nil
 	}
 	e.decoded.Reset()
+	// Once a register has risen, times matter only at the bounds.
+	if w := &e.watch; w.risen && r.Block != nil && e.lookout.From <= r.First && r.Last < min(w.early, e.lookout.To) {
+		if values, ok := r.Block.AppendValues(e.decoded.Values); ok {
+			falls := oneIf(values[0] < w.last)
+			for i := 1; i < len(values); i++ {
+				falls += oneIf(values[i] < values[i-1])
+			}
+			w.falls, w.last, e.decoded.Values = w.falls+falls, values[len(values)-1], values[:0]
+			return nil
+		}
+	}
 	err := e.decoded.Append(r)
 	inside := e.decoded.Between(e.lookout.From, e.lookout.To)
 	for p := range run.FiniteRuns(inside.Times, inside.Values) {
