@@ -26,6 +26,10 @@ Its drivers were 78% busy or withheld. Half as many again should leave them unde
 
 4. The same, and do the loaders by district now finish?
 
+**16 servers and 24 drivers a third time,** now that [checks of copies are bounded](bugs/slow-checks-keep-an-overload-going.md). A fill can cost its keeper CPU, as an excerpt, or twice the bytes, as a plain scan. Loopback makes bytes nearly free.
+
+5. Which is better on separate machines, and does either carry the sudden burst that 0.6.0 could not? What holds up the rest?
+
 ## Method
 
 [sample.py](../experiments/where-time-goes/sample.py) reads each machine's kernel counters and its node's metrics every 5 s, and [table.py](../experiments/where-time-goes/table.py) sums them by phase.
