@@ -344,7 +344,7 @@ func (l *leg) call(at route.Place) {
 	l.tried = append(l.tried, addr)
 	request := &protocol.ScanRequest{
 		Range: at.Route.ID, Generation: at.Route.Generation(), Selection: l.selection, Digest: l.digest.Within(l.selection.Span), Bytes: uint32(l.replyBytes()),
-		Whereabouts: l.word.wanted(), Popular: l.env.ForCopy, View: l.env.View, Elsewhere: elsewhere, Unchecked: l.unchecked,
+		Whereabouts: l.word.wanted(), View: l.env.View, Elsewhere: elsewhere, Unchecked: l.unchecked,
 		ChangesSince: l.env.Inquiry.since(l.selection.Span.Start), AheadOf: l.env.AheadOf,
 	}
 	if l.env.PassesSurvey && l.selection.Span.Overlaps(keys.EmptyFeeder) {

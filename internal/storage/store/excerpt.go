@@ -89,11 +89,7 @@ func (sc *Scan) recentPages() []*page {
 	if sel.From >= sel.To || sel.Span.Empty() || keys.OneMeter(sel.Span) || s.pinned {
 		return nil
 	}
-	shareAfter := s.engine.options.ShareAfter
-	if sc.shared {
-		shareAfter = 1
-	}
-	x := s.excerpts.ask(sc.view, onGrid(sel), shareAfter)
+	x := s.excerpts.ask(sc.view, onGrid(sel), s.engine.options.ShareAfter)
 	if x == nil {
 		return nil
 	}

@@ -37,8 +37,7 @@ type Scan struct {
 	view    *view
 	through uint64
 	// pages is what is left to send, if the scan reads an excerpt.
-	pages  []*page
-	shared bool
+	pages []*page
 	// yield and aside may be nil.
 	yield func()
 	aside Waiter
@@ -127,9 +126,6 @@ func (sc *Scan) standAside(wait func()) {
 		sc.reader.fetcher.aside(wait)
 	}
 }
-
-// Share gives a recent window an excerpt, however seldom it has been asked for.
-func (sc *Scan) Share() { sc.shared = true }
 
 // LimitPieces ends later pieces at the given size, if that is less than usual.
 func (sc *Scan) LimitPieces(bytes int) {

@@ -37,7 +37,7 @@ type ScanRequest struct {
 	Bytes uint32
 	// Whereabouts asks a scan of one meter for its other feeders.
 	Whereabouts bool
-	// Popular says that others are likely to ask the same, so it is worth cutting the blocks to the window for them all.
+	// Popular is ignored. It only keeps its place for the programs of 0.6.0.
 	Popular bool
 	View    View
 	// Elsewhere lets a keeper answer Behind, since the sender has others to ask.
