@@ -72,6 +72,9 @@ func (b *Builder) Add(key []byte, blk block.Block, from, to int64) error {
 	if b.points += blk.Count(); b.points > maxSeriesPoints {
 		return ErrTooLarge
 	}
+	if len(blk) > cap(t.blocks)-len(t.blocks) { // append would grow it by a quarter, and so copy it all four times
+		t.blocks = slices.Grow(t.blocks, max(len(t.blocks), usualFillBytes))
+	}
 	t.blocks = append(t.blocks, blk...)
 	t.series[len(t.series)-1].blocks.size += uint32(len(blk))
 	return nil

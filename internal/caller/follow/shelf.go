@@ -47,10 +47,12 @@ type Fill struct {
 	bytes  int64
 	// awaited counts the queries that have come to wait for it.
 	awaited int
+	// first means that the feeder had no copy, so that the queries for its meters cannot find it meanwhile.
+	first bool
 }
 
 // Shelf has a client's copies, and the queries that wait for them. Any goroutine may call Join,
-// Rejoin, Resumed, Read, Note, Served, Filling and Stats. The rest is for the one that makes the calls.
+// Rejoin, Stray, Resumed, Read, Note, Served and Stats. The rest is for the one that makes the calls.
 type Shelf struct {
 	budget int64
 	// wake tells that goroutine that there is work.
@@ -62,8 +64,8 @@ type Shelf struct {
 	settledAt time.Duration
 
 	answers atomic.Int64
-	// unfilled counts the orders that have not ended.
-	unfilled atomic.Int64
+	// unfilled counts the orders that have not ended, and unknown the first ones among them.
+	unfilled, unknown atomic.Int64
 	// widening is held while a table is made wide.
 	widening sync.Mutex
 
@@ -72,6 +74,7 @@ type Shelf struct {
 	// all and awaited keep an order, which a map does not.
 	all, awaited []*feeder
 	index        index
+	strays       strays
 	orders       []*Fill
 	demand       demand
 	round        Round
@@ -164,24 +167,37 @@ func (s *Shelf) hasRoom(now time.Duration, worth float64) bool {
 }
 
 func (s *Shelf) order(f *feeder, from int64) {
-	f.fill = &Fill{Feeder: f.name, From: earlier(from, margin)}
+	f.fill = &Fill{Feeder: f.name, From: earlier(from, margin), first: f.copy == nil}
 	s.demand.earn(-usualFillBytes)
 	s.orders = append(s.orders, f.fill)
-	s.unfilled.Add(1)
+	s.countFill(f.fill, 1)
 	s.wake()
 }
 
-// Filling reports whether so many copies are on their way that an outage has probably begun.
-func (s *Shelf) Filling() bool { return s.unfilled.Load() >= strickenAt }
+func (s *Shelf) countFill(fill *Fill, by int64) {
+	if s.unfilled.Add(by); fill.first {
+		s.unknown.Add(by)
+	}
+}
 
-// NextFill returns the order that most queries wait for, if there is any. Its scan must be sent afterwards, and so is a read check for all who wait now.
+// A first copy serves its meters' queries too, which no order counts, and has about half of a wider one's bytes.
+const firstUrgency = 32
+
+func (fill *Fill) urgency() int {
+	if fill.first {
+		return firstUrgency * (fill.awaited + 1)
+	}
+	return fill.awaited
+}
+
+// NextFill returns the order that most queries need, if there is any. Its scan must be sent afterwards, and so is a read check for all who wait now.
 func (s *Shelf) NextFill() *Fill {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.orders) == 0 {
 		return nil
 	}
-	fill := slices.MaxFunc(s.orders, func(a, b *Fill) int { return a.awaited - b.awaited })
+	fill := slices.MaxFunc(s.orders, func(a, b *Fill) int { return a.urgency() - b.urgency() })
 	s.round++
 	s.orders, fill.round = slices.DeleteFunc(s.orders, func(other *Fill) bool { return other == fill }), s.round
 	return fill
@@ -228,7 +244,7 @@ func (s *Shelf) Filled(now time.Duration, fill *Fill, c *Copy, fetched int64, ch
 	f := s.feeders[fill.Feeder]
 	f.fill, f.slideAt = nil, now+slideAfter+time.Duration(chance*float64(slideAfter))
 	s.stats.Bytes -= fill.bytes
-	s.unfilled.Add(-1)
+	s.countFill(fill, -1)
 	s.demand.earn(usualFillBytes - 2*fetched)
 	if c == nil {
 		s.demand.shun(now+restFor, f.name)
@@ -244,6 +260,7 @@ func (s *Shelf) Filled(now time.Duration, fill *Fill, c *Copy, fetched int64, ch
 			}
 		}
 		s.replace(f, c)
+		s.woken = s.strays.find(s.woken, c.Table)
 		s.stats.Fills++
 		f.restUntil, f.asked = 0, noAsk
 	}
@@ -322,6 +339,7 @@ func (s *Shelf) holder(c *Copy) *feeder {
 func (s *Shelf) Age(now time.Duration) (some bool) {
 	s.mu.Lock()
 	defer s.unlock()
+	s.strays.age()
 	for _, f := range slices.Clone(s.all) {
 		if now > f.usedAt+idleAfter {
 			s.replace(f, nil)

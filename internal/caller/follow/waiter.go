@@ -17,7 +17,7 @@ type Waiter struct {
 	// One of Feeder and Meter is set.
 	Feeder, Meter string
 	From          int64
-	// Wake is called at most once, and must not block.
+	// Wake must not block.
 	Wake func()
 
 	// after is the last round that was sent for before it came.
@@ -32,6 +32,7 @@ type Waiter struct {
 	table   *Table
 	decided atomic.Bool
 	left    atomic.Bool
+	found   atomic.Bool
 	// decidedAt is set before decided.
 	joinedAt, decidedAt time.Duration
 	refused             bool

@@ -21,7 +21,7 @@ const (
 
 // Read is Table.Read, which first widens a table that has earned it. Fills come first, and one table is widened at a time.
 func (s *Shelf) Read(t *Table, sel keys.Selection) *Reader {
-	if t.deepReads.Load() >= widenAfter && !t.wide.Load() && !s.Filling() && s.widening.TryLock() {
+	if t.deepReads.Load() >= widenAfter && !t.wide.Load() && s.unfilled.Load() < strickenAt && s.widening.TryLock() {
 		s.widen(t)
 		s.widening.Unlock()
 	}

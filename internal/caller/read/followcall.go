@@ -72,6 +72,7 @@ func (f *Follower) noteWait(call *followCall) {
 	}
 	f.slow.Observe(wait)
 	f.usual.Observe(wait)
+	call.keeper.noteWait(f.Now, wait, f.usual.Value)
 }
 
 func isFault(result protocol.FollowResult) bool {

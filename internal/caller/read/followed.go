@@ -57,12 +57,15 @@ func (f *followed) step(q *Query) bool {
 		f.scout = false
 		q.Leave()
 	}
+	if f != nil && f.scout && !q.Admitted && f.waiter.Found() && f.rejoin(q) {
+		return true
+	}
 	if f == nil || f.plain || f.reader != nil {
 		return f != nil && !f.plain
 	}
 	if f.since == 0 {
 		f.since, f.plain = max(q.Now, 1), !q.reader.shelf.Join(q.Now, &f.waiter)
-		f.joined, f.scout = !f.plain, f.plain && f.waiter.Meter != "" && !q.Admitted && q.OuterPass() == nil && q.reader.shelf.Filling()
+		f.joined, f.scout = !f.plain, f.plain && f.waiter.Meter != "" && !q.Admitted && q.OuterPass() == nil && q.reader.shelf.Stray(&f.waiter)
 	}
 	if f.waiter.Refused() {
 		q.Close(errBehind)
@@ -112,7 +115,7 @@ func (q *Query) giveUpCopies(awaited []keys.Span) {
 
 // When an outage begins, most queries are for meters whose feeders are not yet known. The plain way costs each fourteen messages,
 // which would fill the keepers before any copy was made. So only a few go at once, and find the feeders for those in line.
-// A slow one gives up its place after scoutsLead.
+// A slow one gives up its place after scoutsLead. The others leave the line when their meters come, so its pace does not say how long they will wait.
 const scoutsPerCore, scoutsLead = 2, 50 * time.Millisecond
 
 // gate returns what lets a query go the plain way, and how long it may wait there.
@@ -124,7 +127,6 @@ func (f *followed) gate(r *Reader) (*flow.Window, time.Duration) {
 }
 
 // rejoin gives a query that has stood in line a second chance, since a copy may have come meanwhile.
-// A line of thousands then drains at the cost of a copy's answers.
 func (f *followed) rejoin(q *Query) bool {
 	if f != nil && f.scout {
 		q.Due(q.Now + scoutsLead)

@@ -21,6 +21,8 @@ const (
 	mostAwaited = 2
 	// When all keepers are slow, they are asked again after this long at least, in case a call was lost. One that has a fault says so sooner.
 	startOverAfter = 2 * flow.Memory
+	// A keeper that lags is passed over for lagLasts. The queries of its next few calls pay for finding out whether it still does.
+	lagLasts = 4 * flow.Memory
 )
 
 // lane counts the calls to one keeper that are out, and do not stand out as slow.
@@ -36,6 +38,8 @@ type keeper struct {
 	// rank is the same for all clients and ranges. So clients meet at one keeper and share its checks, and a call has many ranges.
 	rank uint64
 	route.Spacing
+	// wait is a moving average of its replies'.
+	wait, lagsUntil time.Duration
 	// drafts are its calls of the round that is being made.
 	drafts []*followCall
 	// Calls that go alone may wait for a range that is down, so they have places of their own.
@@ -93,6 +97,22 @@ func (k *keeper) wanted(now time.Duration) time.Duration {
 	return k.Pause / maxWaveGap
 }
 
+// noteWait finds a keeper that is steadily slower than the rest. No hedge would, since its calls set what counts as slow.
+func (k *keeper) noteWait(now, wait, usual time.Duration) {
+	if k.wait += (wait - k.wait) / 4; min(wait, k.wait) > max(2*usual, flow.Late/2) {
+		k.lagsUntil = now + lagLasts
+	}
+}
+
+// passLaggards leaves out the keepers that lag, if another is sound.
+func (f *Follower) passLaggards(keepers []*keeper) []*keeper {
+	lags := func(k *keeper) bool { return f.Now < k.lagsUntil }
+	if slices.ContainsFunc(keepers, lags) && slices.ContainsFunc(keepers, func(k *keeper) bool { return !lags(k) && f.isOpen(k) }) {
+		return slices.DeleteFunc(keepers, lags)
+	}
+	return keepers
+}
+
 // untried appends the keepers that a part may be asked of. With none, it is put off, or else a fault has left it no hope.
 func (f *Follower) untried(keepers []*keeper, p *follow.Part, at route.Place) (_ []*keeper, putOff bool) {
 	if at.Route == nil {
@@ -125,6 +145,7 @@ func (f *Follower) callFor(p *follow.Part, at route.Place, round follow.Round, c
 	if len(keepers) > 1 && at.Shuns(f.Now) {
 		keepers = slices.DeleteFunc(keepers, func(k *keeper) bool { return k.addr == at.Shunned })
 	}
+	keepers = f.passLaggards(keepers)
 	slices.SortFunc(keepers, func(a, b *keeper) int {
 		return cmp.Or(cmp.Compare(a.wanted(f.Now), b.wanted(f.Now)), cmp.Compare(a.rank, b.rank))
 	})
