@@ -260,10 +260,10 @@ func (s *Shelf) Filled(now time.Duration, fill *Fill, c *Copy, fetched int64, ch
 			}
 		}
 		s.replace(f, c)
-		s.woken = s.strays.find(s.woken, c.Table)
 		s.stats.Fills++
 		f.restUntil, f.asked = 0, noAsk
 	}
+	s.releaseStrays(c.table())
 	s.settle(f)
 	if s.trim(now); len(f.waiters) > 0 {
 		s.crowd.again()

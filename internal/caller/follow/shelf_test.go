@@ -167,3 +167,37 @@ func TestALookUpFromBeforeACopyWasFetchedAnswersNoQuery(t *testing.T) {
 		t.Errorf("the query did not go the plain way: decided is %v", decided)
 	}
 }
+
+func TestAFirstCopyIsFetchedBeforeAWiderOneThatMoreQueriesAwait(t *testing.T) {
+	d := &desk{Shelf: NewShelf(1<<30, true, func() {}), now: time.Second}
+	d.ask(t, 14)
+	for range 5 {
+		d.Join(d.now, &Waiter{Feeder: "14", From: -int64(time.Hour), Wake: func() {}})
+	}
+	d.Join(d.now, &Waiter{Feeder: "15", Wake: func() {}})
+	if first, second := d.NextFill(), d.NextFill(); first.Feeder != "15" || second.Feeder != "14" {
+		t.Errorf("it fetched %s and then %s", first.Feeder, second.Feeder)
+	}
+}
+
+func TestOnlyFirstCopiesHoldBackTheQueriesOfUnknownMeters(t *testing.T) {
+	d := &desk{Shelf: NewShelf(1<<30, true, func() {}), now: time.Second}
+	for feeder := range strickenAt {
+		d.Join(d.now, &Waiter{Feeder: strconv.Itoa(feeder), Wake: func() {}})
+	}
+	ended := &Waiter{Meter: "2"}
+	if !d.Stray(ended) {
+		t.Error("a meter's query does not wait for the first copies")
+	}
+	ended.Leave()
+	if d.Age(d.now); len(d.strays.all)+len(d.strays.byMeter) > 0 {
+		t.Error("a query that has ended is remembered")
+	}
+	d.serve(t)
+	for feeder := range strickenAt {
+		d.Join(d.now, &Waiter{Feeder: strconv.Itoa(feeder), From: -int64(time.Hour), Wake: func() {}})
+	}
+	if d.Stray(&Waiter{Meter: "2"}) {
+		t.Error("it waits for wider copies, which bring no meter")
+	}
+}

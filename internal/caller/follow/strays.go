@@ -2,51 +2,60 @@ package follow
 
 import "slices"
 
-// strays are the queries for meters that no copy had, by the index's hash.
-type strays map[uint32][]*Waiter
+// strays are the queries for meters that no copy had while first copies were on their way.
+type strays struct {
+	// byMeter goes by the index's hash. all keeps an order, which a map does not.
+	byMeter map[uint32][]*Waiter
+	all     []*Waiter
+}
 
 // Stray is for a meter's query that Join has turned away. It reports whether so many first copies are on their way that an outage
-// has probably begun. The query is then woken if one of those has its meter.
+// has probably begun. The query is then released when one of those has its meter, or few are left.
 func (s *Shelf) Stray(w *Waiter) bool {
 	if s.unknown.Load() < strickenAt {
 		return false
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.strays == nil {
-		s.strays = strays{}
-	}
-	hash := hashOf(w.Meter)
-	s.strays[hash] = append(s.strays[hash], w)
+	s.strays.add(w)
 	return true
 }
 
-// Found reports whether a stray's meter has come, so that it may Rejoin.
-func (w *Waiter) Found() bool { return w.found.Load() }
+// Released reports whether a stray has no more to wait for. It may then Rejoin.
+func (w *Waiter) Released() bool { return w.released.Load() }
 
-// find takes out those whose meters a table has, and appends the ones to wake.
-func (st strays) find(woken []*Waiter, t *Table) []*Waiter {
-	names := t.names.String()
-	for i := 0; len(st) > 0 && i < len(t.series); i++ {
-		hash := hashOf(t.series[i].meter(names))
-		for _, w := range st[hash] {
-			if w.found.Store(true); !w.left.Load() {
-				woken = append(woken, w)
-			}
-		}
-		delete(st, hash)
+func (st *strays) add(w *Waiter) {
+	if st.byMeter == nil {
+		st.byMeter = map[uint32][]*Waiter{}
 	}
-	return woken
+	hash := hashOf(w.Meter)
+	st.byMeter[hash], st.all = append(st.byMeter[hash], w), append(st.all, w)
 }
 
-// age forgets those that have ended.
-func (st *strays) age() {
-	for hash, list := range *st {
-		if (*st)[hash] = slices.DeleteFunc(list, func(w *Waiter) bool { return w.left.Load() }); len((*st)[hash]) == 0 {
-			delete(*st, hash)
+// releaseStrays follows a fill, whose table is nil if it has failed. It must be followed by unlock.
+func (s *Shelf) releaseStrays(t *Table) {
+	if s.unknown.Load() < strickenAt {
+		s.release(s.strays.all)
+		s.strays = strays{}
+	}
+	for i := 0; t != nil && len(s.strays.byMeter) > 0 && i < len(t.series); i++ {
+		s.release(s.strays.byMeter[hashOf(t.series[i].meter(t.names.String()))])
+	}
+}
+
+func (s *Shelf) release(waiters []*Waiter) {
+	for _, w := range waiters {
+		if !w.left.Load() && !w.released.Swap(true) {
+			s.woken = append(s.woken, w)
 		}
 	}
-	if len(*st) == 0 {
-		*st = nil
+}
+
+// age forgets those that wait no longer.
+func (st *strays) age() {
+	waiting := slices.DeleteFunc(st.all, func(w *Waiter) bool { return w.left.Load() || w.Released() })
+	*st = strays{}
+	for _, w := range waiting {
+		st.add(w)
 	}
 }

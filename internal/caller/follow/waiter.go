@@ -32,7 +32,8 @@ type Waiter struct {
 	table   *Table
 	decided atomic.Bool
 	left    atomic.Bool
-	found   atomic.Bool
+	// released is for a stray.
+	released atomic.Bool
 	// decidedAt is set before decided.
 	joinedAt, decidedAt time.Duration
 	refused             bool

@@ -53,12 +53,11 @@ func newFollowed(r *Reader, network route.Network, request *Request) *followed {
 
 // step reports whether the query is in the hands of a copy.
 func (f *followed) step(q *Query) bool {
-	if f != nil && f.scout && q.Admitted && q.Due(q.AdmittedAt()+scoutsLead) {
+	if f != nil && f.scout && (q.Admitted && q.Due(q.AdmittedAt()+scoutsLead) || !q.Admitted && f.waiter.Released()) {
 		f.scout = false
-		q.Leave()
-	}
-	if f != nil && f.scout && !q.Admitted && f.waiter.Found() && f.rejoin(q) {
-		return true
+		if q.Leave(); !q.Admitted && f.rejoin(q) {
+			return true
+		}
 	}
 	if f == nil || f.plain || f.reader != nil {
 		return f != nil && !f.plain
@@ -115,7 +114,7 @@ func (q *Query) giveUpCopies(awaited []keys.Span) {
 
 // When an outage begins, most queries are for meters whose feeders are not yet known. The plain way costs each fourteen messages,
 // which would fill the keepers before any copy was made. So only a few go at once, and find the feeders for those in line.
-// A slow one gives up its place after scoutsLead. The others leave the line when their meters come, so its pace does not say how long they will wait.
+// A slow one gives up its place after scoutsLead. The others leave the line when their meters come or the fills end, so its pace does not say how long they will wait.
 const scoutsPerCore, scoutsLead = 2, 50 * time.Millisecond
 
 // gate returns what lets a query go the plain way, and how long it may wait there.
