@@ -56,9 +56,8 @@ func TestQueriesBehindTheScoutsAreServedAsSoonAsTheirCopyComes(t *testing.T) {
 		for i := range strangers {
 			ask(read.Request{Meters: []string{strconv.Itoa(900_000 + i)}, Short: true}, func() {})
 		}
-		for range queries {
-			ask(read.Request{Meters: []string{wanted.Meter}, Short: true}, func() { answered++ })
-			w.runFor(time.Millisecond)
+		for i := range time.Duration(queries) {
+			w.after(i*time.Millisecond, func() { ask(read.Request{Meters: []string{wanted.Meter}, Short: true}, func() { answered++ }) })
 		}
 		if w.until("all are answered", func() bool { return answered == queries }); w.now-began > fillTakes+2*flow.Late {
 			w.failf("the last was answered after %v, though its copy came after %v", w.now-began, fillTakes)

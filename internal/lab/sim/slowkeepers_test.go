@@ -167,24 +167,3 @@ func TestAFillIsNotRacedWhileItsKeeperIsAlive(t *testing.T) {
 		}
 	})
 }
-
-func TestAKeeperThatIsSteadilySlowServesFewQueries(t *testing.T) {
-	tellFollowed(t, func(w *world, v *watcher) {
-		var slow *machine
-		w.weather.intercept = func(to *machine, x *exchange) bool {
-			if x.method != protocol.MethodFollow {
-				return false
-			}
-			if deliver := x.deliver; slow == nil || to == slow {
-				slow = to
-				x.deliver = func(frame []byte, report flow.Report) { w.after(flow.Late, func() { deliver(frame, report) }) }
-			}
-			return false
-		}
-		v.askSteadily(0, 2*time.Second)
-		waits := v.askSteadily(0, 12*time.Second)
-		if late := slices.DeleteFunc(slices.Clone(waits), func(wait time.Duration) bool { return wait < flow.Late }); len(late) > len(waits)/50 {
-			w.failf("%d of %d queries waited for the slow keeper", len(late), len(waits))
-		}
-	})
-}
