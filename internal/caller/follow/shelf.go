@@ -260,10 +260,10 @@ func (s *Shelf) Filled(now time.Duration, fill *Fill, c *Copy, fetched int64, ch
 			}
 		}
 		s.replace(f, c)
+		s.releaseStrays(c.Table)
 		s.stats.Fills++
 		f.restUntil, f.asked = 0, noAsk
 	}
-	s.releaseStrays(c.table())
 	s.settle(f)
 	if s.trim(now); len(f.waiters) > 0 {
 		s.crowd.again()
@@ -339,7 +339,7 @@ func (s *Shelf) holder(c *Copy) *feeder {
 func (s *Shelf) Age(now time.Duration) (some bool) {
 	s.mu.Lock()
 	defer s.unlock()
-	s.strays.age()
+	s.ageStrays()
 	for _, f := range slices.Clone(s.all) {
 		if now > f.usedAt+idleAfter {
 			s.replace(f, nil)

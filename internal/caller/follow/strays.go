@@ -1,7 +1,5 @@
 package follow
 
-import "slices"
-
 // strays are the queries for meters that no copy had while first copies were on their way.
 type strays struct {
 	// byMeter goes by the index's hash. all keeps an order, which a map does not.
@@ -32,14 +30,24 @@ func (st *strays) add(w *Waiter) {
 	st.byMeter[hash], st.all = append(st.byMeter[hash], w), append(st.all, w)
 }
 
-// releaseStrays follows a fill, whose table is nil if it has failed. It must be followed by unlock.
+// releaseStrays is for those whose meters a new table has. It must be followed by unlock, as must ageStrays.
 func (s *Shelf) releaseStrays(t *Table) {
-	if s.unknown.Load() < strickenAt {
-		s.release(s.strays.all)
-		s.strays = strays{}
-	}
-	for i := 0; t != nil && len(s.strays.byMeter) > 0 && i < len(t.series); i++ {
+	for i := 0; len(s.strays.byMeter) > 0 && i < len(t.series); i++ {
 		s.release(s.strays.byMeter[hashOf(t.series[i].meter(t.names.String()))])
+	}
+}
+
+// ageStrays forgets those that wait no longer, and releases the rest once the first copies are there.
+// It is called seldom, since each lull between the fills would otherwise send the whole line the plain way.
+func (s *Shelf) ageStrays() {
+	all := s.strays.all
+	if s.strays = (strays{}); s.unknown.Load() < strickenAt {
+		s.release(all)
+	}
+	for _, w := range all {
+		if !w.left.Load() && !w.Released() {
+			s.strays.add(w)
+		}
 	}
 }
 
@@ -48,14 +56,5 @@ func (s *Shelf) release(waiters []*Waiter) {
 		if !w.left.Load() && !w.released.Swap(true) {
 			s.woken = append(s.woken, w)
 		}
-	}
-}
-
-// age forgets those that wait no longer.
-func (st *strays) age() {
-	waiting := slices.DeleteFunc(st.all, func(w *Waiter) bool { return w.left.Load() || w.Released() })
-	*st = strays{}
-	for _, w := range waiting {
-		st.add(w)
 	}
 }

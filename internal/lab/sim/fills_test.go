@@ -48,7 +48,7 @@ func TestQueriesBehindTheScoutsAreServedAsSoonAsTheirCopyComes(t *testing.T) {
 			request.From, request.To, request.Recent = 0, keys.MaxTime, true
 			(&client{w: w, router: v.driver.router}).query(request, func(err error) { w.complain(err); then() })
 		}
-		v.driver.router.TimeOfDay = func() int64 { return 0 }
+		v.driver.router.Grace, v.driver.router.TimeOfDay = time.Second, func() int64 { return 0 }
 		for _, feeder := range []string{wanted.Feeder, "101", "102", "103", "104"} {
 			ask(read.Request{Spans: []keys.Span{keys.Feeders(feeder, feeder)}}, func() {})
 		}
