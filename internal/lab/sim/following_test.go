@@ -70,7 +70,8 @@ func TestACopyOutlastsSplitsMovesAndItsKeepers(t *testing.T) {
 
 // Each series is long enough to have older points, which it hands on to, and which are corrected, while its copy is flat throughout.
 func TestAWideCopyTakesNewAndLateReadingsThroughFaults(t *testing.T) {
-	tellShaped(t, func(w *world) { calm(w); w.shape.store.ChangeBytes = 0 }, func(w *world) {
+	// An excerpt joins this shape's tiny blocks, which would take more memory than their flat points.
+	tellShaped(t, func(w *world) { calm(w); w.shape.store.ChangeBytes, w.shape.store.ShareAfter = 0, 1 }, func(w *world) {
 		var old []point
 		writeRounds := func(rounds int) {
 			var points []point
