@@ -706,3 +706,16 @@ A model that wrote none of these changes read each, up to d3825391. None is loos
 | Files of attributes and exchanges | Two inputs have become valid, and a row may be longer. Each refusal has another input. |
 | The known bugs of a hand-over, lost datagrams, a pull's mark, purged channels and a fall | They are ordinary tests with the same assertions or more. |
 | The known bug of long false zeros | Its successor requires the mark, and the same figure only once the valid values are declared. The manual promises no more. |
+
+### From d3825391 to b053692f
+
+Another model, which wrote none of them, read the six files that lost a line.
+
+| test | verdict |
+|---|---|
+| `TestKeepersAreSentPicksAndBands` | Stricter: it decodes the step. |
+| `TestNoMoreNodesBeginToLeaveThanCanFinish` | Stricter: 35 s for 45. |
+| `TestAJoinToMetersCountsNoReadingTwice` | As strict. Its lines were only realigned, for one more case. |
+| `TestQuestionsOfAnOutageWhileNodesFail` | As strict. The dark meters' share follows the manual's hold of one interval, and is still exact. |
+| `TestRangesComeToFollowADeclarationThatNeverReachedThem` | As strict for its subject: the copy must be there first, and then go. It now has the same value, since one with another value is disputed and no longer dropped. `TestNoDeclarationDropsAValue` covers values that differ. |
+| The loads that are given up, in `attributes_races_test.go` | **Weaker, and restored.** The wait after a delivery was raised from 0.3 s to 2 s after a failure. A check does need that, but the wait also ran in the middle of a delete, so late entries could no longer land during its later steps. Only the checks now wait. |

@@ -12,7 +12,10 @@ The verdict still goes only by earlier lines, since a part of a body may be pars
 
 **Cost.** None in memory: line numbers and the tags' hash are cut to 32 bits.
 
-**What it leaves.** Across bodies there is no fix. The tag is not stored, so a second series looks like a correction after a change of firmware.
+**What it leaves.** Across bodies there is no fix. `kw=1` under `circuit=a` and then `kw=2` under `circuit=b` is, but for the tag's name, a correction after a change of firmware.
+The admin has declared that the name tells nothing, and the manual promises that correction. So whatever refuses or keeps apart the first also refuses the second, or splits its series.
+`TestACorrectionUnderAnotherIgnoredTagReplacesItsReading` and the known bug's test send the same bodies and demand opposite results. Storing the tags would therefore not help, and would take a read before each write.
+A node's memory of recent bodies fails for the same reason, and would not see another node's or `meterline write`'s.
 Within a body the check spans 250,000 points at least. A whole body can have 8 million, which would take 400 MB.
 
 **Tests.** `TestALineIsRefusedIfAnyEarlierOneHasOtherTagsAndAnotherValue` and `TestARunningWriteFollowsTheIgnoredTags`. Both fail without the fix.

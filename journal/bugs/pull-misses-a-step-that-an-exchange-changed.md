@@ -29,7 +29,10 @@ The range keeps only some 700 removals. If it has forgotten some, the pull gives
 
 **Costs.** A delete with two ends removes about 1,000 exchanges a second. The range's record then has their channels and times.
 
-**What remains.** A pull misses the step if an earlier one ran between the delete's two parts, and the range has then forgotten the removal.
+**A hole in that.** A pull still missed the step if an earlier one had run between the delete's two parts, and the range had then forgotten the removal. The delete of the readings lay before its cursor.
+Such a pull now asks the ranges for all the deletes with two ends that they remember, and not only the new ones. So it gives more, but only after some 700 exchanges have gone since the last.
+Refusing the cursor would be exact, but would have a billing copy made anew whenever a feeder is erased. A range that forgets a delete of readings refuses every cursor from before its forgetting,
+so a step could now be missed only if both ranges forget, and the second stops exactly between that delete and the pull that followed it. `TestAPullAfterVeryManyDeletesGivesTheStepOfAnExchange` shows the hole at each call of the delete.
 
 ## Tests
 

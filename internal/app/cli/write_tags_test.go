@@ -27,6 +27,17 @@ func TestARunningWriteFollowsTheIgnoredTags(t *testing.T) {
 	u.contains(finish(), "saved")
 }
 
+func TestACorrectionUnderAnotherIgnoredTagReplacesItsReading(t *testing.T) {
+	t.Parallel()
+	_, u := startCluster(t)
+	u.run(0, "", "declare", "ignored-tags", "firmware")
+	u.run(0, "p,feeder=1,meter=1,firmware=a kw=1 1767225600\n", "write", "--precision", "s")
+	u.run(0, "p,feeder=1,meter=1,firmware=b kw=2 1767225600\n", "write", "--precision", "s")
+	if got := u.values("1"); got != "2" {
+		t.Errorf("the meter has %q", got)
+	}
+}
+
 func TestKnownBugSeriesThatDifferInAnIgnoredTagOverwriteEachOtherAcrossBodies(t *testing.T) {
 	t.Parallel()
 	_, u := startCluster(t)

@@ -25,6 +25,8 @@ type pulledExchanges struct {
 	beside []keys.Selection
 	// unnamed says that some may have been taken from among readings, and that the range cannot tell which.
 	unnamed bool
+	// suspects then has the series that they may have been of.
+	suspects []changes.Box
 }
 
 // takeMarks removes its own from the front of a cursor's, and reports whether they are sound.
@@ -104,6 +106,11 @@ func (p *Pull) findBesideExchanges() error {
 	if err := steps.OfMeters(meters); err != nil {
 		return err
 	}
+	if x.unnamed {
+		if x.suspects, err = p.findSuspects(); err != nil {
+			return err
+		}
+	}
 	if facts.IDs != declared.IDsUnique {
 		unsettled := func(some []exchange.Record) error { return steps.OfUnsettled(some, len(removed) > 0) }
 		if err := steps.Each(exchange.Within(keys.All(exchange.Space), p.within.Channels), unsettled); err != nil {
@@ -114,6 +121,28 @@ func (p *Pull) findBesideExchanges() error {
 		return cmp.Or(a.Span.Start.Compare(b.Span.Start), cmp.Compare(a.From, b.From))
 	})
 	return nil
+}
+
+// findSuspects returns the series of all the deletes with two ends that the ranges remember. An exchange goes after its readings,
+// so the last pull may have had their delete already.
+func (p *Pull) findSuspects() (suspects []changes.Box, err error) {
+	for some := range slices.Chunk(p.ahead, marksAtOnce) {
+		var marks []changes.Mark
+		for _, m := range some {
+			marks = append(marks, changes.Mark{Span: m.Span, Index: 1})
+		}
+		if err := p.ask(marks, func(_ changes.Mark, report *changes.Report) error {
+			for _, each := range report.Record.Removed {
+				if s := each.Selection; (exchange.HasTwoEnds(s) || each.Blurred) && s.From < s.To {
+					suspects = append(suspects, changes.Box{First: s.Span.Start.Series, Last: s.Span.End.Series, Oldest: keys.MinTime, Newest: keys.MaxTime - 1})
+				}
+			}
+			return nil
+		}); err != nil {
+			return nil, err
+		}
+	}
+	return suspects, nil
 }
 
 // nameRemoved returns, in order, the records of some channels that have been taken from among readings, and the meters of those that a purge has unnamed.
@@ -139,10 +168,9 @@ func (x *pulledExchanges) addTo(record *changes.Record, span keys.Span) {
 	if x == nil {
 		return
 	}
-	// Each of those went with a delete of readings, whose meters are then given whole.
-	for _, each := range record.Removed {
-		if s := each.Selection; x.unnamed && exchange.HasTwoEnds(s) && s.From < s.To {
-			record.Written = append(record.Written, changes.Box{First: s.Span.Start.Series, Last: s.Span.End.Series, Oldest: keys.MinTime, Newest: keys.MaxTime - 1})
+	for _, box := range x.suspects {
+		if box.Selection().Span.Overlaps(span) {
+			record.Written = append(record.Written, box)
 		}
 	}
 	at, _ := slices.BinarySearchFunc(x.beside, span.Start, func(s keys.Selection, key keys.Key) int { return s.Span.End.Compare(key) })

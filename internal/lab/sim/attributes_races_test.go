@@ -22,6 +22,9 @@ import (
 	"meterline/internal/wire/protocol"
 )
 
+// pastDeadline lets delivered entries land or expire, so that they do not land between the two listings of a check.
+const pastDeadline = 2 * time.Second
+
 // abandonLoad gives a load up while its entries are on their way. The function that it returns delivers them.
 func (c *clerk) abandonLoad(ctx context.Context, row attribute.Row) (deliver func()) {
 	loading, giveUp := context.WithCancel(ctx)
@@ -56,7 +59,7 @@ func (c *clerk) abandonLoad(ctx context.Context, row attribute.Row) (deliver fun
 				c.resend(m.self.Addr, held[0])
 			}
 		})
-		time.Sleep(2 * time.Second) // past their deadline, so that they do not land between the two listings of a check
+		time.Sleep(300 * time.Millisecond)
 	}
 }
 
@@ -100,11 +103,13 @@ func TestALoadThatWasGivenUpUndoesNoDelete(t *testing.T) {
 				deliver := c.abandonLoad(ctx, row)
 				err := remove(ctx, deliver)
 				deliver()
+				time.Sleep(pastDeadline)
 				return route.Invalid(cmp.Or(err, c.requireListed(ctx, 0)))
 			})
 		}
 		c.do("deliver with no delete", func(ctx context.Context) error {
 			c.abandonLoad(ctx, row)()
+			time.Sleep(pastDeadline)
 			return c.requireListed(ctx, 1)
 		})
 	})
@@ -168,6 +173,7 @@ func TestTheIndexHasEveryRowOfALoadThatDiesDuringADelete(t *testing.T) {
 					d := attributes.Delete{Store: &attributes.Store{Reader: cluster, Cluster: cluster}, Meters: []string{row.Meter}, Loads: attributes.AllLoads, Draw: c.rand.Float64}
 					err = cmp.Or(err, d.Run())
 					deliver()
+					time.Sleep(pastDeadline)
 					_, wrong := c.checkIndex(ctx, phaseA)
 					return route.Invalid(cmp.Or(err, wrong))
 				})

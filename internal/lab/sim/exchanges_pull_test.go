@@ -149,6 +149,37 @@ func TestAFirstPullOfExchangesThatIsStoppedHearsOfAWithdrawal(t *testing.T) {
 	})
 }
 
+// eraseOtherExchanges names more than a range remembers.
+func (j *joiners) eraseOtherExchanges(from, to int64) {
+	request := protocol.EraseRequest{From: from, To: to}
+	for meter := range 2000 {
+		request.Spans = append(request.Spans, keys.Exchanges(fmt.Sprint("other", 2*meter)))
+	}
+	j.mustChange(func(s *exchanges.Store) error { return settle.Tell(s.Cluster, request) })
+}
+
+// The pull in the middle may have had the delete of the readings, and the range of exchanges has forgotten the rest.
+func TestAPullAfterVeryManyDeletesGivesTheStepOfAnExchange(t *testing.T) {
+	window := exchanges.Selection{From: int64(80 * time.Second), To: int64(100 * time.Second)}
+	tellRefiling(t, joinableIDs, func(j *joiners, _ refiling) {
+		a, admin, cursor := &analyst{w: j.w, client: j.w.newClient()}, j.w.newClient(), ""
+		for calls, more := 0, true; more; calls++ {
+			meter, stood := calls+1, false
+			j.mustErase(keys.Feeders("20", "20"), keys.MaxTime)
+			j.mustWriteRegister("20", meter)
+			j.mustDeclareOn(meter, "20")
+			more = j.beginErase(admin, calls, window, "20").around(func() {
+				a.pulledTimes(&cursor)
+				stood = len(a.listExchanges(j.point("", meter, 0).Meter)) > 0
+			})
+			j.eraseOtherExchanges(keys.MinTime, keys.MaxTime)
+			if got := a.pulledTimes(&cursor); stood && (!slices.Contains(got, 1) || !slices.Contains(got, 2)) {
+				j.w.failf("with a pull after %d calls of the delete, the next gives the minutes %v", calls, got)
+			}
+		}
+	})
+}
+
 // The exchange lies between the minutes 1 and 2. A delete takes it, and no reading.
 func TestAPullGivesTheReadingsBesideAnExchangeThatWasDeleted(t *testing.T) {
 	window := exchanges.Selection{From: int64(80 * time.Second), To: int64(100 * time.Second)}
@@ -163,13 +194,6 @@ func TestAPullGivesTheReadingsBesideAnExchangeThatWasDeleted(t *testing.T) {
 			if got := a.pulledTimes(&cursor); !slices.Equal(got, want) {
 				t.Errorf("%s, a pull gives the minutes %v, and not %v", when, got, want)
 			}
-		}
-		eraseOthers := func(from, to int64) {
-			request := protocol.EraseRequest{From: from, To: to}
-			for meter := range 2000 {
-				request.Spans = append(request.Spans, keys.Exchanges(fmt.Sprint("other", 2*meter)))
-			}
-			j.mustChange(func(s *exchanges.Store) error { return settle.Tell(s.Cluster, request) })
 		}
 		declare(1)
 		expect("with no change")
@@ -189,13 +213,13 @@ func TestAPullGivesTheReadingsBesideAnExchangeThatWasDeleted(t *testing.T) {
 		j.mustErase(keys.Feeders("20", "20"), keys.MaxTime)
 		declare(2)
 		j.beginErase(admin, math.MaxInt, window, "20").finish()
-		eraseOthers(0, 0)
+		j.eraseOtherExchanges(0, 0)
 		expect("after very many fences", 1, 2)
 
 		j.mustErase(keys.Feeders("20", "20"), keys.MaxTime)
 		declare(3)
 		j.beginErase(admin, math.MaxInt, window, "20").finish()
-		eraseOthers(keys.MinTime, keys.MaxTime)
+		j.eraseOtherExchanges(keys.MinTime, keys.MaxTime)
 		expect("after very many deletes", 0, 1, 2, 3, 4)
 	})
 }
