@@ -9,6 +9,8 @@
 **Tried, and undone.** 254048ef let a row pass if it lay among 16 or more that were surely padded. That took both files. But a `1,5,` that lacked its pad inside such a block was then saved as two values, and had been refused.
 It has the very form of the sound `300,20,`, so no rule takes one and refuses the other. A wrong value is worse than a refusal that names its row.
 
+**Considered again.** The narrowest excuse is for a file whose width changes only once, since each of its two parts would be taken alone. But the file that undid 254048ef can be one such, so it was not built.
+
 **Open.** Undoing bdbd0e8e would also save wrong values silently. Pad all rows alike.
 
 **Test.** `TestKnownBugOneNarrowerRowOutweighsAllThePaddedOnes`.

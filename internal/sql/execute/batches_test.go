@@ -109,6 +109,7 @@ type fleet struct {
 
 type fleetAnswer struct {
 	*fleet
+	filter plan.Values
 	pieces []plan.Rows
 	shared digest.SeriesSet
 	rows   plan.Rows
@@ -118,7 +119,7 @@ func (f *fleet) engine(_ context.Context, p *plan.Plan) Answer {
 	if len(p.Groups) > 0 {
 		panic("this fleet has no keepers")
 	}
-	a := &fleetAnswer{fleet: f, shared: digest.SeriesSet{All: f.unlisted || !p.NamesShared}}
+	a := &fleetAnswer{fleet: f, filter: p.Filter, shared: digest.SeriesSet{All: f.unlisted || !p.NamesShared}}
 	for m := range f.meters {
 		halves := [][]int64{{0, int64(f.readings)}}
 		if m%37 == 0 {
@@ -136,7 +137,7 @@ func (f *fleet) engine(_ context.Context, p *plan.Plan) Answer {
 			}
 		}
 	}
-	if slices.Sort(a.shared.Keys); len(p.Select.Meters) == 0 {
+	if slices.Sort(a.shared.Keys); len(p.Select.Meters) == 0 || p.HasSteps() {
 		slices.SortFunc(a.pieces, func(x, y plan.Rows) int { return strings.Compare(x.Key(), y.Key()) })
 	}
 	return a
@@ -150,7 +151,7 @@ func (a *fleetAnswer) Next() bool {
 	meter, _ := strconv.Atoi(piece.Meter)
 	a.pieces, a.rows = a.pieces[1:], plan.Rows{Series: piece.Series, Figures: [][]float64{nil}}
 	for i := piece.Times[0]; i < piece.Times[1]; i++ {
-		if mixed := (int64(meter)*7919 + i*i*31 + int64(piece.Channel[0])) % 1009; mixed%97 != 0 {
+		if mixed := (int64(meter)*7919 + i*i*31 + int64(piece.Channel[0])) % 1009; mixed%97 != 0 && (!a.filter.Only || a.filter.Has(float64(mixed)/8)) {
 			a.rows.Times, a.rows.Figures[0] = append(a.rows.Times, i*900e9), append(a.rows.Figures[0], float64(mixed)/8)
 		}
 	}

@@ -237,7 +237,7 @@ func (j *joining) meterByMeter(apart columns) stream {
 	held := r.open(j.held.query, demand{j.held.used.and(columnsIn(j.held.keys...)), by})
 	wants := demand{used: j.passing.used.and(columnsIn(j.passing.keys...))}
 	// A lot of readings is small enough as it is.
-	if byMeter && !j.held.kept && !isOfReadings(weightOf(j.held.query)) && len(j.of(&j.passing, apart).listed) > 0 {
+	if byMeter && !isOfReadings(weightOf(j.held.query)) && len(j.of(&j.passing, apart).listed) > 0 {
 		wants.apart = only(j.passing.keys[j.meterKey].Index)
 	}
 	return stream{
@@ -313,14 +313,52 @@ func (p *pairing) lot(all *store, rows []int32, meters map[string]bool, wants de
 	if ids := plan.StorableMeters(meters); len(ids) > 0 {
 		passing := p.run.open(p.ofMeters(ids), wants)
 		finer := len(wants.apart.listed) > 0 && passing.isCutBy(wants.apart)
+		ends := stretchEnds{pairing: p}
 		for b := range passing.batches {
-			if finer {
-				p.stretch = b.Stretch
-			}
-			if !p.pass(b) {
+			if finer && !ends.goOn(b) || !p.pass(b) {
 				return false
 			}
 		}
 	}
 	return p.finish()
+}
+
+// stretchEnds has a join's stretches follow the passing side's, which are by meter. A held row that is kept, and in no pair, goes with its meter's.
+type stretchEnds struct {
+	*pairing
+	// rowsOf has the held rows of the meters that have yet to pass, and open those of the present stretch.
+	rowsOf map[string][]int32
+	open   []int32
+}
+
+// goOn comes before each passing batch.
+func (e *stretchEnds) goOn(b *batch) bool {
+	if b.Stretch != e.stretch {
+		unmet := slices.DeleteFunc(e.open, func(row int32) bool { return e.heldMet[row] })
+		for _, row := range unmet {
+			e.heldMet[row] = true
+		}
+		if !e.giveAlone(&e.held, e.heldColumns(), unmet) {
+			return false
+		}
+		e.stretch, e.open = b.Stretch, e.open[:0]
+	}
+	if !e.held.kept {
+		return true
+	}
+	if e.rowsOf == nil {
+		e.rowsOf = map[string][]int32{}
+		for row := range e.rows.Len {
+			if meter := e.rows.Columns[e.meterKey].At(row); !meter.Null {
+				e.rowsOf[meter.Text] = append(e.rowsOf[meter.Text], int32(row))
+			}
+		}
+	}
+	meters := b.Columns[e.passing.keys[e.meterKey].Index]
+	for row := 0; row < b.Len && (row == 0 || !meters.Constant); row++ {
+		meter := meters.At(row).Text
+		e.open = append(e.open, e.rowsOf[meter]...)
+		delete(e.rowsOf, meter)
+	}
+	return true
 }

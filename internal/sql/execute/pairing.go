@@ -161,16 +161,21 @@ func (p *pairing) finish() bool {
 	return !p.held.kept || p.rows.Len == 0 || p.giveUnmet(&p.held, p.heldColumns(), p.heldMet)
 }
 
-// giveUnmet gives the rows of one side that have been in no pair, with NULL for the other.
+// giveUnmet gives the rows of one side that have been in no pair.
 func (p *pairing) giveUnmet(s *side, all *batch, met []bool) bool {
-	if !slices.Contains(met, false) {
-		return true
-	}
 	var unmet []int32
 	for row, was := range met {
 		if !was {
 			unmet = append(unmet, int32(row))
 		}
+	}
+	return p.giveAlone(s, all, unmet)
+}
+
+// giveAlone gives some rows of one side, with NULL for the other.
+func (p *pairing) giveAlone(s *side, all *batch, unmet []int32) bool {
+	if len(unmet) == 0 {
+		return true
 	}
 	p.pairs = batch{Columns: vector.Sized(p.pairs.Columns, len(p.constants)), Stretch: p.stretch}
 	for _, each := range []*side{&p.held, &p.passing} {

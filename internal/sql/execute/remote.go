@@ -26,6 +26,8 @@ func (r *Run) remote(p *plan.Plan, d demand) stream {
 	switch {
 	case meter && len(p.Select.Meters) > 0 && !p.HasSteps():
 		return stream{r.stretched(p, d.used, plan.Meter), cutBy(algebra.MeterColumn)}
+	case meter && len(p.Select.Meters) > 0 && p.Source == plan.Readings && len(p.Groups) == 0 && p.Top.K == 0:
+		return stream{r.filteredByMeter(p, d.used), cutBy(algebra.MeterColumn)}
 	case meter && oneFeeder && p.KeepsTogether(plan.Feeder|plan.Meter):
 		return stream{r.stretched(p, d.used, plan.Meter), cutBy(algebra.MeterColumn)}
 	case meter && feeder && p.KeepsTogether(plan.Feeder|plan.Meter):
@@ -48,6 +50,40 @@ func (r *Run) stretched(p *plan.Plan, used columns, by plan.Keys) batches {
 	return func(yield func(*batch) bool) {
 		out := r.receiver(p, used)
 		r.run(p, func(_ Answer, rows *plan.Rows) bool { return out.give(rows, by, yield) })
+	}
+}
+
+// fewFiltered rows are held as one stretch.
+const fewFiltered = 32 << 10
+
+// filteredByMeter is for some meters' readings with a filter, which keepers give in no useful order. If they pass only a few, those are one stretch.
+// Otherwise it reads all the readings again, by meter, and filters them here.
+func (r *Run) filteredByMeter(p *plan.Plan, used columns) batches {
+	return func(yield func(*batch) bool) {
+		few, out := r.store(), r.receiver(p, used)
+		defer few.empty()
+		if r.run(p, func(_ Answer, rows *plan.Rows) bool {
+			return out.give(rows, 0, func(b *batch) bool { few.add(b); return few.Len <= fewFiltered })
+		}) {
+			for part := range few.Parts() {
+				if part.Stretch = out.out.Stretch; !yield(part) {
+					return
+				}
+			}
+			return
+		}
+		few.empty()
+		all, passed := *p, plan.Rows{Figures: [][]float64{nil}}
+		all.Filter, out = plan.Values{}, r.receiver(p, used)
+		r.run(&all, func(_ Answer, rows *plan.Rows) bool {
+			passed.Series, passed.Times, passed.Figures[0] = rows.Series, passed.Times[:0], passed.Figures[0][:0]
+			for i, figure := range rows.Figures[0] {
+				if p.Filter.Has(figure) {
+					passed.Times, passed.Figures[0] = append(passed.Times, rows.Times[i]), append(passed.Figures[0], figure)
+				}
+			}
+			return out.give(&passed, plan.Meter, yield)
+		})
 	}
 }
 
