@@ -185,3 +185,26 @@ func TestAJoinToMetersCountsNoReadingTwice(t *testing.T) {
 	// Parquet has no infinite time.
 	u.run(0, "", "sql", "select * from meters", "--output", t.TempDir()+"/meters.parquet")
 }
+
+// The first filter passes more rows than the gateway holds at once, and the second only a few. Meter 1 has moved past meter 2's feeder.
+func TestAWindowAfterAFilteredJoinFollowsAMovedMeter(t *testing.T) {
+	t.Parallel()
+	_, u := startCluster(t)
+	const readings = 20_000
+	var lines strings.Builder
+	for i := range readings {
+		fmt.Fprintf(&lines, "p,feeder=%d,meter=1 kw=%d %d\np,feeder=2,meter=2 kw=%[2]d %[3]d\n", 1+2*(2*i/readings), i%100, 1767225600+60*i)
+	}
+	u.run(0, lines.String(), "write", "--precision", "s")
+	u.run(0, "meter,tariff\n1,flat\n2,flat\n3,flat\n", "meters", "load", "-")
+	for join, want := range map[string]string{
+		"join readings r using (meter) where value > 0":           "1,19800\n2,19800",
+		"join readings r using (meter) where value > 98":          "1,200\n2,200",
+		"left join readings r on r.meter = m.meter and value > 0": "1,19800\n2,19800\n3,1",
+	} {
+		text, _ := u.run(0, "", "sql", "select meter, max(n) from (select m.meter, row_number() over (partition by m.meter order by time) n from meters m "+join+") s group by 1 order by 1", "--format", "csv")
+		if _, got, _ := strings.Cut(strings.TrimSpace(text), "\n"); got != want {
+			t.Errorf("%s gives %q, and not %q", join, got, want)
+		}
+	}
+}
