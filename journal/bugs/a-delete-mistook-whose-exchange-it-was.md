@@ -18,7 +18,8 @@ For the same reason it is given up after a quarter of the wait for declarations,
 and the new meter must end that burst just above where the old one began it.
 The first factor was ten, and gave a measured 12 for 32 in `TestAStepThatIsRefiledWithOtherValuesIsMarkedIfItLooksSound`, whose burst is 21-fold. A register of 48,000 kWh beside a namesake that uses 10 a day asks for thousands.
 
-**Costs.** A delete by feeder reads its exchanges once more, unless ids are unique, and writes and judges again those that it spares. A record that 0.6.0 spared outlasts its meter if its printed readings were corrected.
+**Costs.** A delete by feeder reads its exchanges once more, unless ids are unique, and writes and judges again those that it spares. In the simulator, a delete of 42 meters with two exchanges each takes 76 scans, and took 45. It was not timed on processes.
+A record that 0.6.0 spared outlasts its meter if its printed readings were corrected.
 
 **What no rule can mend,** since the bytes are those of the opposite case:
 
