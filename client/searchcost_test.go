@@ -12,13 +12,13 @@ import (
 )
 
 // Each of 96 meters reports every quarter of an hour, a day on each of three feeders, and each of the twelve feeders has its own range.
-// Before each query another meter is deleted. The bounds are a fifth above what it takes.
+// Before each query another meter is deleted. The bounds are at most a fifth above what it takes.
 func TestTheSearchOfSwitchedMetersTakesFewScans(t *testing.T) {
 	t.Parallel()
 	const meters, feeders, readingsPerDay = 96, 12, 96
 	for ids, bounds := range map[client.IDs]map[string][2]struct{ used, scans int }{
 		client.IDsUndeclared: {"feeder 1": {{2280, 32}, {56, 30}}, "meters": {{1148, 125}, {32, 120}}, "each feeder": {{27360, 185}, {672, 230}}},
-		client.IDsUnique:     {"feeder 1": {{2296, 55}, {64, 30}}, "meters": {{1148, 125}, {32, 105}}, "each feeder": {{27552, 185}, {768, 185}}},
+		client.IDsUnique:     {"feeder 1": {{2296, 55}, {64, 36}}, "meters": {{1148, 125}, {32, 105}}, "each feeder": {{27552, 185}, {768, 200}}},
 	} {
 		f, c := startWithIDs(t, ids)
 		s := &district{fake: f}

@@ -93,8 +93,11 @@ func (h *historian) ask(source plan.Source, channel string) {
 		defer answer.Close()
 		for answer.Next() {
 			for _, got := range answer.Digested().Loads {
-				if from == end || got.Start != historyTime(from) || got.Count != historyMeters || got.Estimated > 0 || math.Abs(got.Sum-h.sum(source, from, from+every)) > 1e-9 {
+				if from == end || got.Start != historyTime(from) || got.Count != historyMeters || got.Estimated > 0 && !h.stricken || math.Abs(got.Sum-h.sum(source, from, from+every)) > 1e-9 {
 					return route.Invalid(fmt.Errorf("step %d of %s has %+v", from, channel, got))
+				}
+				if got.Estimated > 0 { // a fault may hide the declarations, so it is asked until it is measured
+					return fmt.Errorf("%w: step %d of %s is estimated", route.ErrUnavailable, from, channel)
 				}
 				from += every
 			}
