@@ -17,7 +17,7 @@ type answers struct {
 	send  func(frame *protocol.ParcelReply, last bool)
 
 	mu sync.Mutex
-	departure
+	Departure
 	unsent  protocol.ParcelReply
 	awaited int
 	spoken  bool
@@ -31,7 +31,7 @@ func (g *Gatherer) Open(parcel *protocol.Parcel, take func(*protocol.ParcelItem,
 		send(new(protocol.ParcelReply), true)
 		return
 	}
-	a := &answers{Env: route.Env{Router: g.router}, clock: g.clock, send: send, departure: departure{leaveAt: route.Forever}, awaited: len(parcel.Items), quiet: frameGap(paceOf(&parcel.Items[0].Request))}
+	a := &answers{Env: route.Env{Router: g.router}, clock: g.clock, send: send, Departure: Departure{LeaveAt: route.Forever}, awaited: len(parcel.Items), quiet: frameGap(paceOf(&parcel.Items[0].Request))}
 	cameAt := g.clock()
 	for i := range parcel.Items {
 		item := &parcel.Items[i]
@@ -42,7 +42,7 @@ func (g *Gatherer) Open(parcel *protocol.Parcel, take func(*protocol.ParcelItem,
 	}
 	a.mu.Lock()
 	if !a.spoken {
-		a.leaveBy(cameAt + min(a.quiet, firstFrameBy(paceOf(&parcel.Items[0].Request))))
+		a.LeaveBy(cameAt + min(a.quiet, firstFrameBy(paceOf(&parcel.Items[0].Request))))
 	}
 	a.mu.Unlock()
 	if !a.Done() {
@@ -77,13 +77,13 @@ func (a *answers) add(answer protocol.ParcelAnswer, wait time.Duration) {
 		a.flush()
 		wait = 0
 	}
-	a.leaveBy(a.clock() + wait)
+	a.LeaveBy(a.clock() + wait)
 }
 
 // flush needs mu, which keeps the frames in order.
 func (a *answers) flush() {
 	a.send(&a.unsent, a.awaited == 0)
-	a.unsent, a.leaveAt, a.spoken, a.closed = protocol.ParcelReply{}, a.clock()+a.quiet, true, a.awaited == 0
+	a.unsent, a.LeaveAt, a.spoken, a.Closed = protocol.ParcelReply{}, a.clock()+a.quiet, true, a.awaited == 0
 }
 
 // Over implements Task.
@@ -96,9 +96,9 @@ func (a *answers) Life() time.Duration { return tripLife }
 func (a *answers) Step(now time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.Begin(now); !a.closed && a.Due(a.leaveAt) {
+	if a.Begin(now); !a.Closed && a.Due(a.LeaveAt) {
 		a.flush()
-		a.Due(a.leaveAt)
+		a.Due(a.LeaveAt)
 	}
 	a.wakeUp = a.Net.Wake
 }
@@ -107,7 +107,7 @@ func (a *answers) Step(now time.Duration) {
 func (a *answers) Done() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.closed
+	return a.Closed
 }
 
 // Err is always nil, since each item has its own outcome.
@@ -117,5 +117,5 @@ func (a *answers) Err() error { return nil }
 func (a *answers) Close(error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.closed = true
+	a.Closed = true
 }

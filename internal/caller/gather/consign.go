@@ -3,16 +3,13 @@ package gather
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"hash/fnv"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
-	"meterline/internal/base/flow"
 	"meterline/internal/caller/route"
-	"meterline/internal/cluster"
 	"meterline/internal/wire/protocol"
 )
 
@@ -91,29 +88,31 @@ func (c *consignments) lot(addr string) uint64 {
 type consignment struct {
 	parcel
 	courier string
-	shares  []*share
+	shares  []*Share
 }
 
-func (sh *share) hasCourier() bool { return sh.crew != nil && len(sh.crew.couriers) > 0 }
+// HasCourier reports whether the share's next request would go by one.
+func (sh *Share) HasCourier() bool { return sh.crew != nil && len(sh.crew.couriers) > 0 }
 
 // consign puts a request in the parcel that leaves at the end of this step.
-func (s *scatter) consign(sh *share, request *protocol.GatherRequest) {
+func (d *Dispatch) consign(sh *Share, request *protocol.GatherRequest, first bool) {
 	c := sh.crew.filling
 	if c == nil || c.call != nil || c.isFull() {
 		c = &consignment{courier: sh.crew.couriers[0]}
-		sh.crew.filling, s.parcels = c, append(s.parcels, c)
+		sh.crew.filling, d.parcels = c, append(d.parcels, c)
 	}
 	c.shares = append(c.shares, sh)
-	item := protocol.ParcelItem{To: sh.gatherers[0], Begun: s.begun, First: sh.hasTicket() && sh.offers == 1, Request: *request}
-	c.add(item, func(reply *protocol.GatherReply) { s.takeCarried(c, sh, reply) })
+	item := protocol.ParcelItem{To: sh.Gatherers[0], Begun: d.Begun, First: first, Request: *request}
+	c.add(item, func(reply *protocol.GatherReply) { d.takeCarried(c, sh, reply) })
 }
 
-func (s *scatter) sendParcels() {
-	for _, c := range s.parcels {
+// SendParcels ends a step.
+func (d *Dispatch) SendParcels() {
+	for _, c := range d.parcels {
 		if c.call != nil {
 			continue
 		}
-		c.send(&s.Env, c.courier)
+		c.send(&d.Env, c.courier)
 		for _, sh := range c.shares {
 			sh.call = c.call
 		}
@@ -121,7 +120,7 @@ func (s *scatter) sendParcels() {
 }
 
 // takeCarried acts on an answer that has come by a courier, or stands for one.
-func (s *scatter) takeCarried(c *consignment, sh *share, reply *protocol.GatherReply) {
+func (d *Dispatch) takeCarried(c *consignment, sh *Share, reply *protocol.GatherReply) {
 	call, crew := c.call, sh.crew
 	lost := reply.Fault.Code == protocol.Moved || c.failed && call.Failure != route.Busy
 	if at := slices.Index(crew.couriers, call.Addr); at >= 0 && lost {
@@ -130,76 +129,15 @@ func (s *scatter) takeCarried(c *consignment, sh *share, reply *protocol.GatherR
 		// A courier that reaches neither of two gatherers may be the one at fault.
 		crew.couriers = append(slices.Delete(crew.couriers, at, at+1), call.Addr)
 	}
-	if lost {
-		sh.hungUp = call.Addr == sh.gatherers[0] && !errors.Is(call.Err, route.ErrSilent)
+	if sh.call = nil; lost {
+		sh.HungUp = call.Addr == sh.Gatherers[0] && !errors.Is(call.Err, route.ErrSilent)
 		sh.complaints.Note(call.Addr, cmp.Or(reply.Fault.Message, route.ErrSilent.Error()))
-		if sh.call, sh.repeats = nil, sh.repeats || reply.Fault.Code == protocol.OK; !sh.repeats {
-			sh.ticket = noTicket
-		}
+		d.taker.Take(sh, reply, CourierLost)
 		return
 	}
 	if reply.Fault.Code == protocol.Unavailable {
 		sh.unreached = true
-		s.Router.Shun(s.Now, sh.gatherers[0])
+		d.Router.Shun(d.Now, sh.Gatherers[0])
 	}
-	if s.listing == nil {
-		s.noteLoad(sh, reply)
-	}
-	if sh.repeats && reply.Fault.Code != protocol.OK {
-		reply = &protocol.GatherReply{Unsaved: doubtAll().Unsaved, Gone: reply.Fault.Code == protocol.Unavailable} // it says nothing of the first copy
-	}
-	s.take(sh, reply)
-}
-
-// repeat makes an offer again whose courier has failed. A gatherer remembers only carried ones.
-// If it has fallen silent itself, there is no time for the next courier to find that too.
-func (s *scatter) repeat(sh *share) {
-	if sh.hasCourier() && (sh.hungUp || !s.Router.Avoids(s.Now, sh.gatherers[0])) {
-		s.offer(sh)
-	} else {
-		s.take(sh, &protocol.GatherReply{Unsaved: doubtAll().Unsaved, Gone: true})
-	}
-}
-
-// shuns always leaves a share some gatherers, or a courier that reaches none would send the next writes to the ranges.
-func (s *scatter) shuns(sh *share) bool {
-	return s.carried && len(sh.gatherers) > cluster.Voters && s.Router.Shuns(s.Now, sh.gatherers[0])
-}
-
-var errThrottled = fmt.Errorf("%w: %s", route.ErrUnavailable, gathererBehind)
-
-// passesThrottle reports whether a write may make calls. One that has waited until it could hardly finish is refused,
-// but only at its end. Sooner would only bring its repeat sooner, and to take in repeats can cost the nodes more than all else.
-func (s *scatter) passesThrottle() bool {
-	if !s.carried || s.passage != nil || s.listing != nil {
-		return true
-	}
-	if s.throttled && s.Due(s.Deadline-min((beatsNeeded+1)*s.pace, s.timeout/4*3)) {
-		if s.Due(s.Deadline) {
-			s.rounds.Fail(errThrottled)
-		}
-		return false
-	}
-	if s.throttled = !s.sender.throttle.enter(s.Now); s.throttled {
-		s.Due(s.Now + flow.Late/2)
-	} else {
-		s.passage = &passage{enteredAt: s.Now}
-	}
-	return !s.throttled
-}
-
-func (s *scatter) noteLoad(sh *share, reply *protocol.GatherReply) {
-	withheld := reply.Fault.Code == protocol.OK && len(reply.Unsaved) == 0 && reply.Ticket == noTicket && reply.Spare == noTicket
-	refused := withheld || reply.Fault.Code == protocol.Overloaded
-	s.passage.refused, sh.strained = s.passage.refused || refused, sh.strained || refused || reply.Strained
-	if sh.strained && s.Now > s.passage.enteredAt+beatsNeeded*protocol.MaxWavePace {
-		s.passage.slow = true
-	}
-}
-
-func (s *scatter) leaveThrottle() {
-	if p := s.passage; p != nil {
-		p.failed = s.Now >= s.Deadline && slices.ContainsFunc(s.shares, func(sh *share) bool { return sh.strained })
-		s.sender.throttle.leave(s.Now, *p)
-	}
+	d.taker.Take(sh, reply, ByCourier)
 }

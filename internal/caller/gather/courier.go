@@ -23,8 +23,6 @@ const (
 	CarriedQueueLimit = flow.Late
 	// An offer that a node has held for lateOffer has missed its beat.
 	lateOffer = flow.Memory
-	// A spare ticket is handed on for stockBeats. It must then have time to come back.
-	stockBeats = 5
 	// While a road has only loneTrips later requests in a beat, each goes at once.
 	loneTrips = 2
 	// A carried byte is held as a request, and in its connection's queue. tripBytes is for the goroutine.
@@ -37,14 +35,14 @@ type road struct {
 	next             *trip
 	usedAt, recallAt time.Duration
 	// later counts the requests other than a share's first offer.
-	later  traffic
-	credit credit
+	later  Traffic
+	credit Credit
 }
 
 // trip is a Task that takes one parcel to a gatherer. Gatherer.mu guards the parcel and the departure until it has left.
 type trip struct {
 	route.Env
-	departure
+	Departure
 	courier *Gatherer
 	addr    string
 	road    *road
@@ -103,7 +101,7 @@ func (g *Gatherer) Meet(addrs []string) {
 // carry returns the answer to an item, unless that is to come from its gatherer.
 func (g *Gatherer) carry(item protocol.ParcelItem, answer func(*protocol.GatherReply)) *protocol.GatherReply {
 	if g.hasRoad(item.To) && g.router.AvoidsGatherer(g.clock(), item.To, paceOf(&item.Request)) {
-		return refuseToGather(protocol.Unavailable, "it has stopped answering its courier")
+		return Refuse(protocol.Unavailable, "it has stopped answering its courier")
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -112,61 +110,58 @@ func (g *Gatherer) carry(item protocol.ParcelItem, answer func(*protocol.GatherR
 	bytes := copiesCarried * itemBytes(&item)
 	switch {
 	case g.stopping:
-		return refuseToGather(protocol.Moved, "it is stopping")
+		return Refuse(protocol.Moved, "it is stopping")
 	case road == nil:
-		return refuseToGather(protocol.Unavailable, "its courier knows of no such gatherer")
+		return Refuse(protocol.Unavailable, "its courier knows of no such gatherer")
 	case itemBytes(&item) > protocol.MaxRequestBytes-2*fullParcelBytes:
-		return refuseToGather(protocol.Invalid, "so many points are not carried")
+		return Refuse(protocol.Invalid, "so many points are not carried")
 	case g.bytes+bytes > g.maxBytes, !item.Begun && g.bytes > g.maxBytes/2:
-		return refuseToGather(protocol.Overloaded, gathererBehind)
+		return Refuse(protocol.Overloaded, Behind)
 	}
-	at := spot{item.Request.Span, addr}
-	if len(item.Request.Batch) == 0 && !item.Begun {
-		if ticket := g.stock.takeOldest(at, now-stockBeats*paceOf(&item.Request)); ticket != noTicket {
-			return &protocol.GatherReply{Spare: ticket}
-		}
+	if reply := g.Former.FromStock(now, addr, &item); reply != nil {
+		return reply
 	}
-	if road.usedAt = now; road.next == nil || road.next.closed {
-		road.next = &trip{Env: route.Env{Router: g.router}, departure: departure{leaveAt: route.Forever}, courier: g, addr: addr, road: road}
-		g.trips, g.bytes = g.trips+1, g.bytes+tripBytes
+	if road.usedAt = now; road.next == nil || road.next.Closed {
+		road.next = &trip{Env: route.Env{Router: g.router}, Departure: Departure{LeaveAt: route.Forever}, courier: g, addr: addr, road: road}
+		g.tasks, g.bytes = g.tasks+1, g.bytes+tripBytes
 		g.run(road.next)
 	}
-	t := road.next
+	t, span := road.next, item.Request.Span
 	t.parcel.add(item, func(reply *protocol.GatherReply) {
-		g.stock.keep(at, reply.Spare, g.clock())
+		g.Former.Stock(addr, span, reply)
 		answer(reply)
 	})
 	if _, holds := g.heldSince[t]; !holds && len(item.Request.Batch) > 0 {
 		g.heldSince[t] = now
 	}
 	g.bytes += bytes
-	if t.closed = t.parcel.isFull(); t.closed {
-		t.leaveBy(now)
+	if t.Closed = t.parcel.isFull(); t.Closed {
+		t.LeaveBy(now)
 	} else {
-		t.leaveBy(now + g.waitOf(now, road, &item))
+		t.LeaveBy(now + g.waitOf(now, road, &item))
 	}
 	return nil
 }
 
 // waitOf has a first offer that finds no credit reach its gatherer just in time for the beat. Any other request holds up a write that has waited for one, or is yet to.
 func (g *Gatherer) waitOf(now time.Duration, road *road, item *protocol.ParcelItem) time.Duration {
-	if item.Request.Doubted != noTicket {
+	if item.Request.Doubted.Gatherer != 0 {
 		road.recallAt = now
 	}
 	beat := paceOf(&item.Request)
 	switch {
-	case item.First && road.credit.allows(now, beat):
+	case item.First && road.credit.Allows(now, beat):
 		return 0
 	case item.First:
-		return g.sender.until(beat, beat/4)
+		return g.sender.Until(beat, beat/4)
 	case now < road.recallAt+WaveLife && road.recallAt != 0: // its writes have lost a second already, but every courier's trips come to one successor
-		return g.sender.until(beat/4, 0)
-	case road.later.add(now, beat, 1) <= loneTrips:
+		return g.sender.Until(beat/4, 0)
+	case road.later.Add(now, beat, 1) <= loneTrips:
 		return 0
 	case len(item.Request.Batch) == 0 && !item.Begun: // tickets run short in an overload, which must cost no more trips
-		return g.sender.until(beat, beat/4)
+		return g.sender.Until(beat, beat/4)
 	}
-	return g.sender.until(beat/2, beat/4)
+	return g.sender.Until(beat/2, beat/4)
 }
 
 // Over implements Task.
@@ -182,9 +177,9 @@ func (t *trip) Step(now time.Duration) {
 	}
 	if t.Begin(now); t.parcel.call == nil {
 		t.courier.mu.Lock()
-		leaves := t.leaves(&t.Env)
+		leaves := t.Leaves(&t.Env)
 		if leaves {
-			t.road.credit.spend(now, paceOf(&t.parcel.items[0].Request))
+			t.road.credit.Spend(now, paceOf(&t.parcel.items[0].Request))
 		}
 		t.courier.mu.Unlock()
 		if !leaves {
@@ -217,7 +212,7 @@ func (t *trip) Close(error) {
 		return
 	}
 	for i := range t.parcel.items {
-		t.parcel.answer(i, refuseToGather(protocol.Moved, "it is stopping"))
+		t.parcel.answer(i, Refuse(protocol.Moved, "it is stopping"))
 	}
 }
 
@@ -229,6 +224,6 @@ func (t *trip) finish() {
 		t.road.next = nil
 	}
 	delete(g.heldSince, t)
-	t.done, t.closed = true, true
-	g.trips, g.bytes = g.trips-1, g.bytes-tripBytes-copiesCarried*t.parcel.bytes
+	t.done, t.Closed = true, true
+	g.tasks, g.bytes = g.tasks-1, g.bytes-tripBytes-copiesCarried*t.parcel.bytes
 }

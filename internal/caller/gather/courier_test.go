@@ -1,11 +1,31 @@
 package gather
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
+	"meterline/internal/caller/route"
+	"meterline/internal/caller/write"
+	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
+
+// idleGatherer returns one whose tasks never run.
+func idleGatherer() *Gatherer {
+	router := route.New(route.Config{Rand: rand.New(rand.NewPCG(1, 1))})
+	sender := NewSender(router, 0, nil)
+	g := NewGatherer(sender, write.NewWriter(router, sender), func() time.Duration { return time.Second }, 0, func(Task) {})
+	g.Former = noStock{}
+	return g
+}
+
+type noStock struct{ FormerGatherer }
+
+func (noStock) FromStock(time.Duration, string, *protocol.ParcelItem) *protocol.GatherReply {
+	return nil
+}
+func (noStock) Stock(string, keys.Span, *protocol.GatherReply) {}
 
 func refusalOf(g *Gatherer, item protocol.ParcelItem) (code protocol.Code) {
 	g.Take(&item, func(reply *protocol.GatherReply) { code = reply.Fault.Code })
@@ -13,15 +33,15 @@ func refusalOf(g *Gatherer, item protocol.ParcelItem) (code protocol.Code) {
 }
 
 func TestACourierCallsOnlyNodes(t *testing.T) {
-	g, _ := idleGatherer()
+	g := idleGatherer()
 	g.Meet([]string{"node"})
-	if stranger, node := refusalOf(g, protocol.ParcelItem{To: "stranger"}), refusalOf(g, protocol.ParcelItem{To: "node"}); stranger != protocol.Unavailable || node != protocol.OK || g.trips != 1 {
-		t.Errorf("codes %d and %d, and %d trips", stranger, node, g.trips)
+	if stranger, node := refusalOf(g, protocol.ParcelItem{To: "stranger"}), refusalOf(g, protocol.ParcelItem{To: "node"}); stranger != protocol.Unavailable || node != protocol.OK || g.tasks != 1 {
+		t.Errorf("codes %d and %d, and %d trips", stranger, node, g.tasks)
 	}
 }
 
 func TestAFullCourierRefusesNewWritesBeforeBegunOnes(t *testing.T) {
-	g, _ := idleGatherer()
+	g := idleGatherer()
 	g.Meet([]string{"node"})
 	item := protocol.ParcelItem{To: "node", Request: protocol.GatherRequest{Batch: make([]byte, 100<<10)}}
 	for _, limit := range []int{g.maxBytes / 2, g.maxBytes} {
@@ -42,7 +62,7 @@ func TestTheThrottleLeavesRoomForTheCalmRate(t *testing.T) {
 	write := func(failed bool) {
 		now += 100 * time.Millisecond
 		th.enter(now)
-		th.leave(now, passage{enteredAt: now, failed: failed})
+		th.leave(now, Passage{EnteredAt: now, Failed: failed})
 	}
 	for range 200 {
 		write(false)
@@ -56,7 +76,7 @@ func TestTheThrottleLeavesRoomForTheCalmRate(t *testing.T) {
 }
 
 func TestABusyNodeTurnsWritesAwayOnlyWhileAnOfferIsLate(t *testing.T) {
-	g, _ := idleGatherer()
+	g := idleGatherer()
 	now := time.Second
 	var tasks []Task
 	g.clock, g.run = func() time.Duration { return now }, func(task Task) { tasks = append(tasks, task) }

@@ -1,45 +1,39 @@
 package gather
 
 import (
-	"cmp"
 	"errors"
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"meterline/internal/base/flow"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/write"
-	"meterline/internal/cluster"
-	"meterline/internal/cluster/receipts"
-	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
 
 const (
-	// These bound what a node holds for others. A point counts as gatheredPointBytes, besides its key.
-	maxWaves, maxIssues = 1024, 4096
-	maxWaveBytes        = 16 << 20
-	gatheredPointBytes  = 96
-	// leastGatheredBytes has room for a few whole waves.
-	leastGatheredBytes = 8 * maxWaveBytes
-	// A ticket is good for ticketLife. One that is staleBy older than a spare may be has a wave apart, or its age would be all members'.
-	ticketLife, staleBy = 5 * time.Second, flow.MaxPause
-	// warmUp is how long the first calls of a large cluster may take.
-	warmUp = 5 * time.Second
-	// maxTickets bounds the span of one wave's numbers, among which are those of other spans' waves.
-	maxTickets = 64 * (receipts.MaxWords - 1)
+	// MaxWaveBytes bounds the memory of the offers that are merged at once. A point counts as gatheredPointBytes, besides its key.
+	MaxWaveBytes       = 16 << 20
+	gatheredPointBytes = 96
+	// leastGatheredBytes has room for a few such.
+	leastGatheredBytes = 8 * MaxWaveBytes
+	// WaveLife bounds the time from an offer to its answer.
+	WaveLife = route.LongestHold
+	// ManyPieces are too many for each sender to take to their ranges.
+	ManyPieces = 16
 )
 
-// Gatherer is a node's part in other clients' scattered writes. It gives out tickets, and puts the offers that come with them in waves.
-// It is also the node's courier. It stores nothing. Any goroutine may use it.
+// Behind is why a gatherer or courier refuses for load.
+const Behind = "scattered writes are arriving faster than their ranges take them"
+
+// Gatherer is a node's part in other clients' scattered writes. It is also the node's courier. It stores nothing. Any goroutine may use it.
 type Gatherer struct {
 	// OnReturn, if set before any use, hears why each piece goes back to its senders.
 	OnReturn func(why string)
+	// Former must be set before any use.
+	Former FormerGatherer
 
 	router   *route.Router
 	sender   *Sender
@@ -47,102 +41,23 @@ type Gatherer struct {
 	clock    func() time.Duration
 	run      func(Task)
 	maxBytes int
-	// stock has the spare tickets of the offers that it has carried.
-	stock spares
-	// listings has the meters that its waves have registered, and not yet saved.
-	listings listings
-	// influxUntil is a time of its clock.
-	influxUntil atomic.Int64
 	// full means that the machine has few cores to spare.
 	full atomic.Bool
 
 	mu    sync.Mutex
-	spans map[keys.Span]*gathering
-	// issues ascend by date.
-	issues []*issue
-	roads  map[string]*road
-	// waves and trips count those that have not ended, and bytes what they hold.
-	waves, trips, bytes int
+	roads map[string]*road
+	// tasks counts those that have not ended, and bytes what they hold.
+	tasks, bytes int
 	// heldSince has the time of the first offer to each of those that has any.
 	heldSince map[Task]time.Duration
-	// last has the latest ticket's number, and the latest issue's date.
-	last     receipts.Ticket
-	stopping bool
-}
-
-// gathering is what a Gatherer knows of one span.
-type gathering struct {
-	span keys.Span
-	tempo
-	// carried means that its latest offer came by a courier. Only then does its credit count.
-	carried bool
-	credit  credit
-	// out counts its waves that have left, and are not yet half answered.
-	out int
-	// Until warmAt the gatherer may still be dialling the span's leaders, which its senders would all have to do too.
-	warmAt time.Duration
-	// current is the issue for new tickets, if it is still fit. open is the latest wave to take fresh ones.
-	current *issue
-	open    *Wave
-	// These are the latest waves to take directory entries, and recalls.
-	enrolling, recalling *Wave
-	// traffic counts its entries.
-	traffic traffic
-	// senders says when each last called.
-	senders         map[uint64]time.Duration
-	askedAt, leftAt time.Duration
-	// took is how long a wave has lately taken to be half answered.
-	took time.Duration
-	// warm means that all ranges of some wave have answered, so that it knows its ranges.
-	warm bool
-	// carriedRanges counts its ranges, if it is carried to.
-	carriedRanges int
-	// Until crowdedUntil its waves are likely to have new meters for a quarter of its ranges or more, whose sequels cost as much again.
-	crowdedUntil time.Duration
-	// behind counts the waves that are mostly unsaved, though their ranges have had time.
-	behind int
-}
-
-// issue is the tickets of one date. Their holders still wanted their points after all that it knows.
-type issue struct {
-	*gathering
-	date int64
-	at   time.Duration
-	// known has a committed entry of each range of which one was known when it began.
-	known map[cluster.RangeID]whereabouts.Stamp
-	// A sequel's tickets are for points that a wave has given back. vouched are the registrations which that made for them.
-	sequel  bool
-	vouched []voucher
-	// contended means that some of them have had rivals.
-	contended bool
-	// awaited counts the holders that have not come. apart is the latest wave to take only these.
-	awaited int
-	apart   *Wave
-	// offers has the carried ones, by their tickets' numbers.
-	offers map[uint64]*offer
-}
-
-// boarding is the part of a Wave that Gatherer.mu guards, until the wave has left.
-type boarding struct {
-	// oldest is the earliest issue of any member's ticket, or nil for entries and recalls. The tickets' numbers lie from firstNumber to lastNumber.
-	oldest                  *issue
-	firstNumber, lastNumber uint64
-	members                 []*member
-	points, bytes           int
-	tempo
-	// carried means that some member came by a courier.
-	carried bool
-	// roll is set if the points are directory entries.
-	roll *roll
-	departure
+	stopping  bool
 }
 
 // NewGatherer returns one that holds up to maxBytes, and passes each new task to run. That must neither block nor step it, and must see that it is driven to its end.
 func NewGatherer(sender *Sender, writer *write.Writer, clock func() time.Duration, maxBytes int, run func(Task)) *Gatherer {
 	return &Gatherer{
 		router: sender.router, sender: sender, writer: writer, clock: clock, run: run, maxBytes: max(maxBytes, leastGatheredBytes),
-		spans: map[keys.Span]*gathering{}, roads: map[string]*road{}, heldSince: map[Task]time.Duration{},
-		last: receipts.Ticket{Gatherer: sender.router.NewID()},
+		roads: map[string]*road{}, heldSince: map[Task]time.Duration{},
 	}
 }
 
@@ -152,19 +67,61 @@ func (g *Gatherer) Take(item *protocol.ParcelItem, answer func(*protocol.GatherR
 	switch {
 	case item.To != "":
 		reply = g.carry(*item, answer)
-	case item.Request.Ticket.Gatherer != 0:
-		reply = g.board(item, answer)
-	case len(item.Request.Batch) > 0:
-		reply = g.boardFreely(item, answer)
 	default:
-		reply = g.giveTicket(g.clock(), item)
+		reply = g.Former.Take(item, answer)
 	}
 	if reply != nil {
 		answer(reply)
 	}
 }
 
-func refuseToGather(code protocol.Code, why string) *protocol.GatherReply {
+// Start runs a task that has some offers. It must End.
+func (g *Gatherer) Start(task Task) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.tasks, g.heldSince[task] = g.tasks+1, g.clock()
+	g.run(task)
+}
+
+// End notes that a task holds no more offers.
+func (g *Gatherer) End(task Task) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	delete(g.heldSince, task)
+	g.tasks--
+}
+
+// Hold counts some bytes more as held for others, or fewer if they are negative.
+func (g *Gatherer) Hold(bytes int) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.bytes += bytes
+}
+
+// Held returns the bytes that are held for others, and the most that may be.
+func (g *Gatherer) Held() (bytes, most int) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.bytes, g.maxBytes
+}
+
+// Stop takes no more offers, and reports whether all tasks have ended.
+func (g *Gatherer) Stop() (idle bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.stopping = true
+	return g.tasks == 0
+}
+
+// Stopping reports whether Stop has been called.
+func (g *Gatherer) Stopping() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.stopping
+}
+
+// Refuse returns the answer to a request that has had no effect.
+func Refuse(code protocol.Code, why string) *protocol.GatherReply {
 	return &protocol.GatherReply{Fault: protocol.Fault{Code: code, Message: why}}
 }
 
@@ -174,219 +131,11 @@ func RefuseAsCutOff(item *protocol.ParcelItem) *protocol.GatherReply {
 	if item.To != "" {
 		code = protocol.Moved
 	}
-	return refuseToGather(code, "it does not reach its peers")
+	return Refuse(code, "it does not reach its peers")
 }
 
-const gathererBehind = "scattered writes are arriving faster than their ranges take them"
-
-// gatheringOf returns a new one, which it does not keep, if it knows nothing of the item's span. It needs mu.
-func (g *Gatherer) gatheringOf(now time.Duration, item *protocol.ParcelItem) *gathering {
-	request := &item.Request
-	at := g.spans[request.Span]
-	if at == nil {
-		maps.DeleteFunc(g.spans, func(_ keys.Span, old *gathering) bool { return now > old.askedAt+ticketLife+WaveLife })
-		at = &gathering{span: request.Span, senders: map[uint64]time.Duration{}}
-		if request.Pace == protocol.MaxWavePace {
-			at.warmAt = now + warmUp
-		}
-		if item.Carried { // until one is answered, each wave would search for the same ranges
-			at.took, at.credit = longestBeat, credit{now + (creditBeats-1)*longestBeat}
-		}
-	}
-	return at
-}
-
-func (g *Gatherer) giveTicket(now time.Duration, item *protocol.ParcelItem) *protocol.GatherReply {
-	request := &item.Request
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	at := g.gatheringOf(now, item)
-	switch {
-	case g.stopping:
-		return refuseToGather(protocol.Unavailable, "it is stopping")
-	case max(g.waves, len(g.spans)) >= maxWaves, !item.Begun && (at.behind > 0 || g.bytes > g.maxBytes/2):
-		refusal := refuseToGather(protocol.Overloaded, gathererBehind)
-		refusal.Strained = g.inInflux(now)
-		return refusal
-	}
-	g.spans[at.span] = at
-	at.hear(now, request)
-	reply := &protocol.GatherReply{Ticket: g.freshTicket(now, at)}
-	// Its courier has run short. But a spare that knows of no range would send the whole of some later wave round again.
-	if item.Carried && g.bytes <= g.maxBytes/4 && at.behind == 0 && at.warm {
-		reply.Spare = g.freshTicket(now, at)
-	}
-	return reply
-}
-
-func (at *gathering) hear(now time.Duration, request *protocol.GatherRequest) {
-	at.askedAt, at.senders[request.Sender] = now, now
-	at.tempo = tempoOf(request)
-}
-
-// freshTicket needs mu.
-func (g *Gatherer) freshTicket(now time.Duration, at *gathering) receipts.Ticket {
-	if at.current == nil || now >= at.current.at+max(flow.Late, at.pace) {
-		maps.DeleteFunc(at.senders, func(_ uint64, askedAt time.Duration) bool { return now > askedAt+senderMemory })
-		at.current = g.newIssue(now, at)
-	}
-	return g.ticketOf(at.current)
-}
-
-// newIssue needs mu.
-func (g *Gatherer) newIssue(now time.Duration, at *gathering) *issue {
-	for len(g.issues) >= maxIssues || len(g.issues) > 0 && now > g.issues[0].at+ticketLife {
-		g.issues[0], g.issues = nil, g.issues[1:]
-	}
-	g.last.Date = max(g.last.Date+1, min(g.router.TimeOfDay(), keys.MaxTime/2))
-	next := &issue{gathering: at, date: g.last.Date, at: now, known: g.router.Indexes(now, at.span), offers: map[uint64]*offer{}}
-	g.issues = append(g.issues, next)
-	return next
-}
-
-// ticketOf needs mu.
-func (g *Gatherer) ticketOf(i *issue) receipts.Ticket {
-	g.last.Number++
-	i.awaited++
-	return receipts.Ticket{Gatherer: g.last.Gatherer, Number: g.last.Number, Date: i.date}
-}
-
-// board returns the answer to an offer, unless that is to come from a wave.
-func (g *Gatherer) board(item *protocol.ParcelItem, answer func(*protocol.GatherReply)) *protocol.GatherReply {
-	request := &item.Request
-	points, ticket := batch.Batch(request.Batch), request.Ticket
-	bytes, err := weighOffer(points, keys.PointSpace)
-	if err != nil {
-		return refuseToGather(protocol.Invalid, err.Error())
-	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	place, found := slices.BinarySearchFunc(g.issues, ticket.Date, func(i *issue, date int64) int { return cmp.Compare(i.date, date) })
-	if !found || ticket.Gatherer != g.last.Gatherer || ticket.Number > g.last.Number {
-		return refuseToGather(protocol.Overtaken, "the ticket is too old")
-	}
-	of, now := g.issues[place], g.clock()
-	switch earlier, refusal := of.offers[ticket.Number], g.refuseOffer(bytes); {
-	case earlier != nil:
-		return earlier.repeat(answer)
-	case refusal != nil:
-		return refusal
-	}
-	of.hear(now, request)
-	if of.carried, of.carriedRanges = item.Carried, 0; item.Carried {
-		of.carriedRanges = len(of.known)
-	}
-	apart := of.sequel || now > of.at+spareLife(of.pace)+staleBy
-	if apart && !of.sequel && item.Carried {
-		return refuseToGather(protocol.Overtaken, "the ticket is too old") // in a backlog, each such date would have a whole wave
-	}
-	w := g.waveFor(now, of, apart, ticket.Number)
-	if of.awaited--; of.date < w.oldest.date {
-		w.oldest = of
-	}
-	if item.Carried {
-		w.carried, answer = true, g.remember(of, ticket.Number, answer)
-	}
-	g.admit(w, &member{ticket: ticket, early: request.Early, points: points, answer: answer}, bytes)
-	switch ranges := max(len(of.known), 4); {
-	case w.bytes >= maxWaveBytes || w.points >= fullWavePiece*ranges:
-		w.closed = true
-		fallthrough
-	case apart && of.awaited <= 0, !apart && g.hasAllSenders(w):
-		w.leaveBy(now)
-	case !apart && w.points >= paidPiece*ranges:
-		w.leaveBy(now + g.sender.until(protocol.MinWavePace, 0))
-	}
-	return nil
-}
-
-// boardFreely is board for directory entries and recalls, which need no ticket.
-func (g *Gatherer) boardFreely(item *protocol.ParcelItem, answer func(*protocol.GatherReply)) *protocol.GatherReply {
-	request, space := &item.Request, keys.DirectorySpace
-	if request.Doubted.Gatherer != 0 {
-		space = keys.PointSpace
-	}
-	bytes, err := weighOffer(request.Batch, space)
-	if err != nil {
-		return refuseToGather(protocol.Invalid, err.Error())
-	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	now := g.clock()
-	at := g.gatheringOf(now, item)
-	if refusal := g.refuseOffer(bytes); refusal != nil {
-		return refusal
-	}
-	g.spans[at.span], at.askedAt, at.tempo, at.carried = at, now, tempoOf(request), item.Carried
-	var w *Wave
-	if space == keys.DirectorySpace {
-		w = g.rollFor(now, at, request)
-	} else {
-		w = g.recallFor(now, at, request.Doubted)
-	}
-	g.admit(w, &member{ticket: request.Doubted, points: request.Batch, answer: answer}, bytes)
-	if w.carried, w.closed = w.carried || item.Carried, w.bytes >= maxWaveBytes; w.closed {
-		w.leaveBy(now)
-	}
-	return nil
-}
-
-// refuseOffer returns nil if there is room for one. It needs mu.
-func (g *Gatherer) refuseOffer(bytes int) *protocol.GatherReply {
-	switch {
-	case g.stopping:
-		return refuseToGather(protocol.Unavailable, "it is stopping")
-	case g.bytes+bytes > g.maxBytes || g.waves >= maxWaves || len(g.spans) > maxWaves:
-		return refuseToGather(protocol.Overloaded, gathererBehind)
-	}
-	return nil
-}
-
-// admit needs mu.
-func (g *Gatherer) admit(w *Wave, m *member, bytes int) {
-	w.firstNumber, w.lastNumber = min(w.firstNumber, m.ticket.Number), max(w.lastNumber, m.ticket.Number)
-	w.members, w.points = append(w.members, m), w.points+m.points.Len()
-	w.bytes, g.bytes = w.bytes+bytes, g.bytes+bytes
-}
-
-// newWave needs mu.
-func (g *Gatherer) newWave(at *gathering, b boarding) *Wave {
-	w := &Wave{Job: g.writer.NewJob(nil), gatherer: g, gathering: at, boarding: b}
-	g.waves, g.heldSince[w] = g.waves+1, g.clock()
-	g.run(w)
-	return w
-}
-
-// waveFor returns the wave that a ticket is to join. It needs mu.
-func (g *Gatherer) waveFor(now time.Duration, of *issue, apart bool, number uint64) *Wave {
-	open := &of.open
-	if apart {
-		open = &of.apart
-	}
-	if w := *open; w != nil && w.hasRoomFor(number) {
-		return w
-	}
-	b := boarding{oldest: of, firstNumber: number, departure: departure{leaveAt: now}, tempo: of.tempo}
-	switch {
-	case of.sequel && of.awaited >= manyPieces:
-		if b.leaveAt += of.beat; 4*len(of.vouched) > len(of.known) { // each part of so many would call most ranges
-			of.crowdedUntil = now + senderMemory
-		}
-	case apart:
-		b.leaveAt += min(of.period(), flow.Late)
-	default:
-		b.leaveAt = g.departureOf(now, of.gathering)
-	}
-	*open = g.newWave(of.gathering, b)
-	return *open
-}
-
-func (b *boarding) hasRoomFor(number uint64) bool {
-	return !b.closed && max(b.lastNumber, number)-min(b.firstNumber, number) < maxTickets
-}
-
-// weighOffer returns the memory that an offer will take. It refuses all but the plain points of one space, since the gatherer writes with a node's rights.
-func weighOffer(points batch.Batch, space keys.Span) (bytes int, err error) {
+// WeighOffer returns the memory that an offer will take. It refuses all but the plain points of one space, since the gatherer writes with a node's rights.
+func WeighOffer(points batch.Batch, space keys.Span) (bytes int, err error) {
 	found, err := points.Inspect()
 	if err != nil {
 		return 0, err
@@ -394,102 +143,8 @@ func weighOffer(points batch.Batch, space keys.Span) (bytes int, err error) {
 	if found.Exchanges || !points.Within(space) {
 		return 0, errors.New("only readings are gathered, or directory entries with no ticket")
 	}
-	if bytes = 8*found.Weight + gatheredPointBytes*points.Len(); bytes > maxWaveBytes {
+	if bytes = 8*found.Weight + gatheredPointBytes*points.Len(); bytes > MaxWaveBytes {
 		return 0, errors.New("so many points are not gathered")
 	}
 	return bytes, nil
-}
-
-// depart reports whether a wave is to leave, and if so closes it to offers.
-func (g *Gatherer) depart(w *Wave) bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if !w.leaves(&w.Env) {
-		return false
-	}
-	at := w.gathering
-	at.leftAt, at.out = w.Now, at.out+1
-	at.credit.spend(w.Now, at.period())
-	w.forget()
-	return true
-}
-
-// forget lets go of a wave that takes no more offers. It needs mu.
-func (w *Wave) forget() {
-	if w.gathering.open == w {
-		w.gathering.open = nil
-	}
-	if w.gathering.enrolling == w {
-		w.gathering.enrolling = nil
-	}
-	if w.gathering.recalling == w {
-		w.gathering.recalling = nil
-	}
-	if w.oldest != nil && w.oldest.apart == w {
-		w.oldest.apart = nil
-	}
-}
-
-// giveTickets has the replies for some members of w carry the tickets that are due: to a sequel for the points that are to come again, and else spare ones.
-func (g *Gatherer) giveTickets(w *Wave, members []*member) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	at := w.gathering
-	at.current = nil // later tickets are to know of what w has saved
-	at.warm = at.warm || w.rounds.Complete()
-	hasRoom := at.behind == 0 && g.bytes-w.bytes <= g.maxBytes/4 && !g.stopping
-	var sequel *issue
-	for _, m := range members {
-		if m.reply.Strained = at.took > at.pace; m.returns() {
-			if sequel == nil {
-				sequel = g.newIssue(w.Now, at)
-				sequel.sequel, sequel.vouched = true, slices.Clone(w.vouching)
-				sequel.contended = w.contended || len(w.clashes) > 0
-			}
-			m.reply.Ticket = g.ticketOf(sequel)
-		} else if hasRoom && len(m.reply.Unsaved) == 0 {
-			m.reply.Spare = g.freshTicket(w.Now, at)
-		}
-	}
-}
-
-// halfAnswered follows a rise by halves and a fall at once, so that one failover slows few waves.
-func (g *Gatherer) halfAnswered(w *Wave) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	took := w.Now - w.leftAt
-	w.gathering.took = min(took, (w.gathering.took+took)/2)
-	g.land(w)
-}
-
-func (g *Gatherer) setBehind(w *Wave, behind bool) {
-	if behind == w.behind {
-		return
-	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if w.behind = behind; behind {
-		w.gathering.behind++
-	} else {
-		w.gathering.behind--
-	}
-}
-
-func (g *Gatherer) end(w *Wave) {
-	g.setBehind(w, false)
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if w.forget(); w.rounds.Identity != nil && !w.timed {
-		g.land(w)
-	}
-	delete(g.heldSince, w)
-	w.closed, g.waves, g.bytes = true, g.waves-1, g.bytes-w.bytes
-}
-
-// Stop takes no more offers, and reports whether all waves and trips have ended.
-func (g *Gatherer) Stop() (idle bool) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.stopping = true
-	return g.waves+g.trips == 0
 }

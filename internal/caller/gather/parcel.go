@@ -26,7 +26,9 @@ type parcel struct {
 	// answers has one for each item, which is nil once it has been called. awaited counts the others.
 	answers []func(*protocol.GatherReply)
 	awaited int
-	call    *route.Call
+	// offers marks the items that offer readings.
+	offers []bool
+	call   *route.Call
 	// heardAt is when it last had a frame.
 	heardAt time.Duration
 	// failed means that the answers from now on stand for the call's failure.
@@ -36,7 +38,7 @@ type parcel struct {
 func (p *parcel) add(item protocol.ParcelItem, answer func(*protocol.GatherReply)) {
 	p.items, p.answers = append(p.items, item), append(p.answers, answer)
 	p.bytes, p.awaited = p.bytes+itemBytes(&item), p.awaited+1
-	p.hasOffer = p.hasOffer || len(item.Request.Batch) > 0
+	p.hasOffer, p.offers = p.hasOffer || len(item.Request.Batch) > 0, append(p.offers, offersReadings(&item.Request))
 }
 
 func itemBytes(item *protocol.ParcelItem) int {
@@ -133,7 +135,7 @@ func (p *parcel) end(e *route.Env) {
 	onlyLost := errors.Is(p.call.Err, route.ErrSilent) && e.Now < e.Router.AliveAt(p.call)+flow.Memory
 	for i, answer := range p.answers {
 		if answer != nil {
-			reply := replyFor(p.call, p.items[i].Request.Ticket.Gatherer != 0)
+			reply := replyFor(p.call, p.offers[i])
 			reply.Gone = !onlyLost
 			p.answer(i, reply)
 		}
@@ -145,13 +147,17 @@ func (p *parcel) end(e *route.Env) {
 func replyFor(failed *route.Call, offered bool) *protocol.GatherReply {
 	switch {
 	case failed.Failure == route.Broken && offered:
-		return doubtAll()
+		return DoubtAll()
 	case failed.Failure == route.Busy:
-		return refuseToGather(protocol.Overloaded, failed.Err.Error())
+		return Refuse(protocol.Overloaded, failed.Err.Error())
 	}
-	return refuseToGather(protocol.Unavailable, failed.Err.Error())
+	return Refuse(protocol.Unavailable, failed.Err.Error())
 }
 
-func doubtAll() *protocol.GatherReply {
+// DoubtAll stands for the answer to an offer that may have arrived.
+func DoubtAll() *protocol.GatherReply {
 	return &protocol.GatherReply{Unsaved: []protocol.Stretch{{To: math.MaxUint32, Fate: protocol.Doubted}}}
 }
+
+// offersReadings reports whether a request that goes unanswered leaves points in doubt.
+func offersReadings(request *protocol.GatherRequest) bool { return request.Ticket.Gatherer != 0 }

@@ -14,8 +14,8 @@ import (
 
 const (
 	defaultScattered = 24
-	// A piece of fullPiece points dwarfs the cost of its entry, and gains nothing by meeting others.
-	fullPiece = 512
+	// A piece of FullPiece points dwarfs the cost of its entry, and gains nothing by meeting others.
+	FullPiece = 512
 	// A plan is fetched again after leastPlanLife, and planLifePerRange more, as large clusters change slowly.
 	leastPlanLife, longestPlanLife = 2 * time.Second, 30 * time.Second
 	planLifePerRange               = 10 * time.Millisecond
@@ -96,16 +96,16 @@ func spanAt(plan *protocol.GatherPlan, key keys.Key) int {
 }
 
 // sharesOf cuts sorted points at the spans of a plan that has some.
-func sharesOf(plan *protocol.GatherPlan, points *batch.Builder) (shares []*share) {
+func sharesOf(plan *protocol.GatherPlan, points *batch.Builder) (shares []*Share) {
 	spans := plan.Spans
-	for from := 0; from < points.Len(); from = shares[len(shares)-1].to {
+	for from := 0; from < points.Len(); from = shares[len(shares)-1].To {
 		next := spanAt(plan, points.Key(from)) + 1
-		s := &share{from: from, to: points.Len(), position: next - 1, span: keys.Span{Start: spans[next-1].Start, End: keys.Everything.End}, gatherers: spans[next-1].Gatherers}
+		s := &Share{Number: len(shares), From: from, To: points.Len(), position: next - 1, Span: keys.Span{Start: spans[next-1].Start, End: keys.Everything.End}, Gatherers: spans[next-1].Gatherers}
 		if next < len(spans) {
-			s.to, s.span.End = points.Search(spans[next].Start), spans[next].Start
+			s.To, s.Span.End = points.Search(spans[next].Start), spans[next].Start
 		}
 		if len(plan.Crews) > 0 { // the next span's are a last resort, since the ranges are too many to call
-			s.gatherers = slices.Concat(s.gatherers, spans[next%len(spans)].Gatherers)
+			s.Gatherers = slices.Concat(s.Gatherers, spans[next%len(spans)].Gatherers)
 		}
 		shares = append(shares, s)
 	}

@@ -61,7 +61,7 @@ type sampling struct {
 // awaitsRanges reports whether the write is to wait before it decides on its way.
 func (s *scatter) awaitsRanges(plan *protocol.GatherPlan, maySend bool) bool {
 	youth, young := plan.Youth.Get()
-	if young && s.listing == nil && s.judgedAt == 0 {
+	if young && !s.forEntries && s.judgedAt == 0 {
 		s.judgedAt, s.scattered = max(s.Now, 1), presplit.IsScattered(s.rounds.Points)
 	}
 	over, told := s.sender.patience.state(s.Now)

@@ -21,7 +21,7 @@ type Sender struct {
 	// scattered is how many ranges a write must meet to be gathered.
 	scattered int
 	plans     plans
-	spares    spares
+	former    FormerSender
 	throttle  throttle
 	patience  patience
 	// consignments.mu may be held while the router is used.
@@ -29,8 +29,8 @@ type Sender struct {
 }
 
 // NewSender returns one that gathers the writes which meet so many ranges, or a default number if that is zero.
-func NewSender(router *route.Router, scattered int) *Sender {
-	return &Sender{router: router, scattered: cmp.Or(scattered, defaultScattered)}
+func NewSender(router *route.Router, scattered int, former FormerSender) *Sender {
+	return &Sender{router: router, former: former, scattered: cmp.Or(scattered, defaultScattered)}
 }
 
 // Offer implements Gathering.
@@ -42,7 +42,7 @@ func (c *Sender) Offer(r *write.Rounds, timeout time.Duration) write.Stage {
 	if ranges, unplaced := c.width(r.Points, enough); ranges+unplaced < enough && r.Points.Len() < presplit.LeastPoints {
 		return nil
 	}
-	return &scatter{Job: r.Job, sender: c, rounds: r, timeout: timeout, undecided: true}
+	return &scatter{Job: r.Job, sender: c, rounds: r, timeout: timeout, undecided: true, begin: c.former.Scatter}
 }
 
 // OfferEntries implements Gathering. A district's new meters may have ids from all over the directory. In a large cluster,
@@ -52,7 +52,7 @@ func (c *Sender) OfferEntries(job *write.Job, g *write.Registration) write.Stage
 	if entries.Len() < manyEntries || plan == nil || plan.Pace != protocol.MaxWavePace || len(plan.Spans) == 0 || len(sharesOf(plan, entries)) < min(manySpans, c.scattered) {
 		return nil
 	}
-	return &scatter{Job: job, sender: c, rounds: g.Listing, timeout: job.Deadline - job.Now, undecided: true, begun: true, listing: g}
+	return c.newEntries(job, g, job.Deadline-job.Now, nil)
 }
 
 // So many entries in so many spans are worth a wait for their waves.
@@ -63,5 +63,5 @@ func (c *Sender) Carrying() bool { return c.throttle.inUse() }
 
 // enoughRanges is how many some points must meet to be worth gathering.
 func (c *Sender) enoughRanges(points *batch.Builder) int {
-	return max(c.scattered, 2*points.Len()/fullPiece)
+	return max(c.scattered, 2*points.Len()/FullPiece)
 }

@@ -15,45 +15,47 @@ type Task interface {
 	Life() time.Duration
 }
 
-// departure is when a task is to send what others are adding to it. A lock of theirs guards it.
-type departure struct {
-	leaveAt time.Duration
-	// closed means that it takes no more.
-	closed bool
+// Departure is when a task is to send what others are adding to it. A lock of theirs guards it.
+type Departure struct {
+	LeaveAt time.Duration
+	// Closed means that it takes no more.
+	Closed bool
 	wakeUp func()
 }
 
-func (d *departure) leaveBy(at time.Duration) {
-	if at >= d.leaveAt {
+// LeaveBy brings it forward, if it is later.
+func (d *Departure) LeaveBy(at time.Duration) {
+	if at >= d.LeaveAt {
 		return
 	}
-	if d.leaveAt = at; d.wakeUp != nil {
+	if d.LeaveAt = at; d.wakeUp != nil {
 		d.wakeUp()
 	}
 }
 
-// leaves is for the task's Step. It reports whether the time has come, and if so closes.
-func (d *departure) leaves(e *route.Env) bool {
-	if d.wakeUp = e.Net.Wake; !e.Due(d.leaveAt) {
+// Leaves is for the task's Step. It reports whether the time has come, and if so closes.
+func (d *Departure) Leaves(e *route.Env) bool {
+	if d.wakeUp = e.Net.Wake; !e.Due(d.LeaveAt) {
 		return false
 	}
-	d.closed, d.wakeUp = true, nil
+	d.Closed, d.wakeUp = true, nil
 	return true
 }
 
-// traffic counts what has come in this beat and the last.
-type traffic struct {
+// Traffic counts what has come in this beat and the last.
+type Traffic struct {
 	beat       time.Duration
 	this, last int
 }
 
-func (t *traffic) add(now, pace time.Duration, count int) (most int) {
+// Add returns the greater of the two counts.
+func (t *Traffic) Add(now, pace time.Duration, count int) (most int) {
 	switch beat := now / pace; beat - t.beat {
 	case 0:
 	case 1:
-		*t = traffic{beat: beat, last: t.this}
+		*t = Traffic{beat: beat, last: t.this}
 	default:
-		*t = traffic{beat: beat}
+		*t = Traffic{beat: beat}
 	}
 	t.this += count
 	return max(t.this, t.last)

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// A carried write takes up to beatsNeeded in a cluster that keeps up, if some of its meters are new.
-	beatsNeeded = 5
+	// A carried write takes up to BeatsNeeded in a cluster that keeps up, if some of its meters are new.
+	BeatsNeeded = 5
 	// A throttle lets leastCarried writes through at once. It opens fully when it has had no work for throttleMemory.
 	leastCarried   = 2
 	throttleMemory = 5 * time.Second
@@ -49,32 +49,32 @@ func (t *throttle) inUse() bool {
 	return t.out > 0
 }
 
-// passage is how a write that entered has fared.
-type passage struct {
-	enteredAt time.Duration
-	// refused means that a node has refused it a ticket, or withheld a spare one.
-	refused bool
+// Passage is how a write that entered has fared.
+type Passage struct {
+	EnteredAt time.Duration
+	// Refused means that a node has shown that it is short of room.
+	Refused bool
 	// These count only the shares that have met load. Any other waits for a range, and must hold up no other write.
-	slow, failed bool
+	Slow, Failed bool
 }
 
-func (t *throttle) leave(now time.Duration, p passage) {
+func (t *throttle) leave(now time.Duration, p Passage) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if now >= t.openAt {
 		t.width = float64(t.out)
-		if !p.refused && now-p.enteredAt <= beatsNeeded*protocol.MaxWavePace {
+		if !p.Refused && now-p.EnteredAt <= BeatsNeeded*protocol.MaxWavePace {
 			t.calm, t.calmAt = fade(t.calm, now-t.calmAt, throttleMemory)+1, now
 		}
 	}
 	switch t.out--; {
-	case !p.slow && !p.failed && !p.refused:
+	case !p.Slow && !p.Failed && !p.Refused:
 		t.width += 0.5
-	case !p.slow && !p.failed:
+	case !p.Slow && !p.Failed:
 		t.width += max(0.5/t.width, 0.02)
-	case p.enteredAt >= t.narrowedAt:
+	case p.EnteredAt >= t.narrowedAt:
 		share := 0.75
-		if p.failed {
+		if p.Failed {
 			share = 0.25
 		}
 		t.width, t.narrowedAt, t.openAt = max(share*min(t.width, float64(t.out+1)), t.least(now)), now, now+throttleMemory
@@ -84,7 +84,7 @@ func (t *throttle) leave(now time.Duration, p passage) {
 // least leaves room for the rate that the cluster has lately borne with ease. If that is now slow, it is for reads, and those are to give way.
 func (t *throttle) least(now time.Duration) float64 {
 	rate := fade(t.calm, now-t.calmAt, 2*time.Minute) / throttleMemory.Seconds()
-	return max(rate*(beatsNeeded*protocol.MaxWavePace).Seconds(), leastCarried)
+	return max(rate*(BeatsNeeded*protocol.MaxWavePace).Seconds(), leastCarried)
 }
 
 func fade(count float64, age, memory time.Duration) float64 {

@@ -1,8 +1,9 @@
-package gather
+package tickets
 
 import (
 	"slices"
 
+	"meterline/internal/caller/gather"
 	"meterline/internal/caller/write"
 	"meterline/internal/wire/protocol"
 )
@@ -10,13 +11,13 @@ import (
 // This is how a large cluster's wave times its registrations. See roll for the directory's side.
 
 // gathersEntries reports whether the cluster is so large that a wave's entries would cost a call each.
-func (w *Wave) gathersEntries() bool { return w.carried || w.pace == protocol.MaxWavePace }
+func (w *Wave) gathersEntries() bool { return w.carried || w.Pace == protocol.MaxWavePace }
 
 // AwaitsRefusals has one registration serve a whole wave. Its ranges refuse at once, but not together.
 func (w *Wave) AwaitsRefusals(refused int) bool {
-	wait := w.beat / 8
-	if refused >= manyPieces/4 {
-		wait = w.beat * 5 / 8 // more are sure to come, and would have to wait for this one's end
+	wait := w.Beat / 8
+	if refused >= gather.ManyPieces/4 {
+		wait = w.Beat * 5 / 8 // more are sure to come, and would have to wait for this one's end
 	}
 	return w.gathersEntries() && refused < len(w.rounds.Pieces) && !w.Due(w.leftAt+wait)
 }
@@ -26,7 +27,11 @@ func (w *Wave) OfferEntries(g *write.Registration) write.Stage {
 	if !w.gathersEntries() {
 		return nil
 	}
-	w.offering = &scatter{Job: &w.Job, sender: w.gatherer.sender, rounds: g.Listing, timeout: longestWave, undecided: true, begun: true, listing: g, wave: w}
+	w.offering = w.gatherer.sender.OfferEntriesOf(&w.Job, g, func(entries []string, fate protocol.Fate, _ *protocol.GatherReply) {
+		if fate == protocol.Saved {
+			w.NoteListed(g, entries)
+		}
+	})
 	return w.offering
 }
 
@@ -36,9 +41,8 @@ func (w *Wave) CutsShort(g *write.Registration) bool {
 	if !w.gathersEntries() || !w.Due(max(g.BeganAt+wavePatience, w.gathering.warmAt)) {
 		return false
 	}
-	all, offered := w.offering.rounds.Points, len(w.offering.shares) > 0
-	slow := all.Subset(func(i int) bool { return !offered || w.offering.fates[i] != protocol.Saved })
-	if slow.Len() >= manyPieces && len(w.members) >= manyPieces {
+	slow, unheard := w.offering.Unlisted()
+	if slow.Len() >= gather.ManyPieces && len(w.members) >= gather.ManyPieces {
 		return false // it is load, to which they would add
 	}
 	var pairs []string
@@ -52,7 +56,7 @@ func (w *Wave) CutsShort(g *write.Registration) bool {
 		g.Pieces = free
 		return true
 	}
-	if offered && slow.Len() == all.Len() && w.pace == protocol.MaxWavePace && !w.Due(g.BeganAt+2*wavePatience) {
+	if unheard && w.Pace == protocol.MaxWavePace && !w.Due(g.BeganAt+2*wavePatience) {
 		return false // an election ends sooner than the senders could find those ranges
 	}
 	for _, pair := range pairs {

@@ -1,10 +1,11 @@
-package gather
+package tickets
 
 import (
 	"slices"
 	"time"
 
 	"meterline/internal/base/flow"
+	"meterline/internal/caller/gather"
 	"meterline/internal/caller/write"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/receipts"
@@ -17,7 +18,7 @@ import (
 // recall has the ranges of some points, given by their ascending indexes, decide whether the wave of a ticket has saved them.
 // The rest are then the write's alone, as if it had never offered them.
 func (s *scatter) recall(ticket receipts.Ticket, indexes []int) {
-	all, points := s.rounds, new(batch.Builder)
+	all, points := s.Rounds, new(batch.Builder)
 	for _, i := range indexes {
 		points.Add(all.Points.Point(i))
 	}
@@ -28,10 +29,10 @@ func (s *scatter) recall(ticket receipts.Ticket, indexes []int) {
 		status, horizon := ticket.StatusIn(result.Receipts)
 		for _, i := range indexes[p.From:p.To] {
 			if status == receipts.Recalled {
-				s.fates[i] = protocol.Alone
+				s.Fates[i] = protocol.Alone
 				continue
 			}
-			s.fates[i], all.Saved = protocol.Saved, true
+			s.Fates[i], all.Saved = protocol.Saved, true
 			if all.NoteSaved(i, i+1); horizon != keys.MinTime {
 				all.NoteExpired(i, i+1, horizon)
 			}
@@ -42,8 +43,8 @@ func (s *scatter) recall(ticket receipts.Ticket, indexes []int) {
 
 func (s *scatter) stepRecalls(maySend bool) {
 	s.recalls = slices.DeleteFunc(s.recalls, func(recall *write.Rounds) bool {
-		recall.Step(maySend && s.rounds.Failure == nil)
-		if s.rounds.Fail(recall.Failure); recall.Complete() {
+		recall.Step(maySend && s.Rounds.Failure == nil)
+		if s.Rounds.Fail(recall.Failure); recall.Complete() {
 			recall.Close()
 		}
 		return recall.Complete()
@@ -55,12 +56,12 @@ func (s *scatter) stepRecalls(maySend bool) {
 
 // passesRecall reports whether a gatherer is to settle so many points of a share. A sender may do better for itself, if they are few and their gatherer lives, but has not reached their ranges.
 func (s *scatter) passesRecall(sh *share, points int, reply *protocol.GatherReply) bool {
-	if !sh.hasCourier() || len(sh.gatherers) < 2 || sh.offers >= maxOffers || !reply.Gone && !reply.Reaches && points < manyPieces {
+	if !sh.HasCourier() || len(sh.Gatherers) < 2 || sh.offers >= maxOffers || !reply.Gone && !reply.Reaches && points < gather.ManyPieces {
 		return false
 	}
 	// One that has given them up may not reach their ranges. But the next needs time to find those.
-	if onlyLost := slices.Equal(reply.Unsaved, doubtAll().Unsaved); reply.Gone || !onlyLost && !reply.Reaches && s.Now < s.Deadline-flow.Memory {
-		sh.gatherers, sh.refusals = sh.gatherers[1:], 0
+	if onlyLost := slices.Equal(reply.Unsaved, gather.DoubtAll().Unsaved); reply.Gone || !onlyLost && !reply.Reaches && s.Now < s.Deadline-flow.Memory {
+		sh.Gatherers, sh.Refusals = sh.Gatherers[1:], 0
 	}
 	return true
 }
@@ -69,7 +70,7 @@ func (s *scatter) passesRecall(sh *share, points int, reply *protocol.GatherRepl
 func (g *Gatherer) recallFor(now time.Duration, at *gathering, ticket receipts.Ticket) *Wave {
 	w := at.recalling
 	if w == nil || !w.hasRoomFor(ticket.Number) || w.members[0].ticket.Gatherer != ticket.Gatherer {
-		w = g.newWave(at, boarding{firstNumber: ticket.Number, departure: departure{leaveAt: max(now+at.pace/4, at.leftAt+at.pace/2)}, tempo: at.tempo})
+		w = g.newWave(at, boarding{firstNumber: ticket.Number, Departure: gather.Departure{LeaveAt: max(now+at.Pace/4, at.leftAt+at.Pace/2)}, Tempo: at.Tempo})
 		at.recalling = w
 	}
 	return w

@@ -1,4 +1,4 @@
-package gather
+package tickets
 
 import (
 	"cmp"
@@ -7,6 +7,7 @@ import (
 
 	"meterline/internal/base/flow"
 	"meterline/internal/base/format"
+	"meterline/internal/caller/gather"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/write"
 	"meterline/internal/cluster"
@@ -32,13 +33,7 @@ const (
 	// After wavePatience, the points of a range that does not answer go back to their senders, who may reach it.
 	// One that is only busy is waited for up to longestWave, since they would add to its load.
 	wavePatience = flow.Memory
-	longestWave  = WaveLife - longestBeat
-	// manyPieces are too many for each member to take to their ranges.
-	manyPieces = 16
-	// longestBeat bounds a wave's wait for offers.
-	longestBeat = 2 * protocol.MaxWavePace
-	// WaveLife bounds the time from a wave's first offer to its last answer.
-	WaveLife = route.LongestHold
+	longestWave  = gather.WaveLife - gather.LongestBeat
 )
 
 // Wave is the Task that saves some offers.
@@ -61,7 +56,7 @@ type Wave struct {
 	// unreached means that it has given up on a range that may have saved its piece.
 	unreached bool
 	// offering is that of its latest registration, if its entries are gathered.
-	offering *scatter
+	offering *gather.Entries
 	// late is its registration, if that is of many meters and has taken long.
 	late *write.Registration
 }
@@ -76,7 +71,7 @@ type voucher struct {
 func (w *Wave) Over(net route.Network) { w.Net = net }
 
 // Life implements Task.
-func (w *Wave) Life() time.Duration { return WaveLife }
+func (w *Wave) Life() time.Duration { return gather.WaveLife }
 
 // Step waits for the wave to fill, and then takes in replies and makes the calls that are due.
 func (w *Wave) Step(now time.Duration) {
@@ -119,7 +114,7 @@ func (w *Wave) Step(now time.Duration) {
 		w.Close(nil)
 		return
 	}
-	w.gatherer.setBehind(w, influx || 2*unsettled > w.merged.Len() && unsettled > fullPiece && w.Due(w.leftAt+wavePatience))
+	w.gatherer.setBehind(w, influx || 2*unsettled > w.merged.Len() && unsettled > gather.FullPiece && w.Due(w.leftAt+wavePatience))
 	if w.news && w.Due(w.answerAt) {
 		w.answer()
 	}
@@ -132,11 +127,11 @@ func (w *Wave) sweep() (unsettled, unanswered int) {
 		w.giveBack(p, protocol.Alone) // a second round would have another sequence number
 	}
 	// Each piece that is given back costs a call from every member, so many that are being answered, however slowly, are waited for.
-	if len(r.Pieces) != w.pieces && len(r.Pieces) >= manyPieces {
+	if len(r.Pieces) != w.pieces && len(r.Pieces) >= gather.ManyPieces {
 		w.movedAt = w.Now
 	}
 	w.pieces = len(r.Pieces)
-	impatient := w.Due(w.leftAt+wavePatience) && (len(r.Pieces) < manyPieces || w.Due(max(w.movedAt+wavePatience, w.gathering.warmAt)))
+	impatient := w.Due(w.leftAt+wavePatience) && (len(r.Pieces) < gather.ManyPieces || w.Due(max(w.movedAt+wavePatience, w.gathering.warmAt)))
 	r.Later, r.Pieces = nil, slices.DeleteFunc(r.Pieces, func(p *write.Piece) bool {
 		switch stuck := !p.IsSettled() && impatient && !w.isOnlyBusy(p) && !w.keepsInInflux(p); {
 		case p.IsSettled():
@@ -163,7 +158,7 @@ func (w *Wave) sweep() (unsettled, unanswered int) {
 
 // hurryLastPieces has a carried wave hear soon who succeeds a silent leader. Its few calls stand for hundreds of writes.
 func (w *Wave) hurryLastPieces() {
-	if pieces := w.rounds.Pieces; w.carried && len(pieces) < manyPieces && w.Due(w.leftAt+wavePatience/2) {
+	if pieces := w.rounds.Pieces; w.carried && len(pieces) < gather.ManyPieces && w.Due(w.leftAt+wavePatience/2) {
 		for _, p := range pieces {
 			if answers, _ := w.Router.LeaderOf(w.Now, p.Route); !answers {
 				p.NextAt = min(p.NextAt, w.Now+flow.Silence)
@@ -189,7 +184,7 @@ func (w *Wave) isOnlyBusy(p *write.Piece) bool {
 		})
 	}
 	// In a large cluster a leader has too few of one gatherer's pieces to show that it answers, so its seats' word is taken.
-	if w.pace == protocol.MaxWavePace && p.ReferredAt != 0 && !w.Due(p.ReferredAt+wavePatience) {
+	if w.Pace == protocol.MaxWavePace && p.ReferredAt != 0 && !w.Due(p.ReferredAt+wavePatience) {
 		return true
 	}
 	answers, congested := w.Router.LeaderOf(w.Now, p.Route)
@@ -265,7 +260,7 @@ func (w *Wave) giveBack(p *write.Piece, fate protocol.Fate) {
 	} else if fate == protocol.Again && p.Registered != 0 {
 		w.vouching = append(w.vouching, voucher{w.rounds.SpanOf(p.From, p.To), p.Registered})
 	}
-	if hear := w.gatherer.OnReturn; hear != nil {
+	if hear := w.gatherer.host.OnReturn; hear != nil {
 		hear(whyReturned(p))
 	}
 	p.Settle()
@@ -307,7 +302,7 @@ func (w *Wave) answer() {
 // answerGap parts its answers, each of which may bring a sequel, and costs a packet to every courier.
 func (w *Wave) answerGap() time.Duration {
 	if w.carried && w.roll == nil {
-		return max(w.pace, flow.Late)
+		return max(w.Pace, flow.Late)
 	}
 	return flow.Late
 }
@@ -326,12 +321,12 @@ func (w *Wave) Close(error) {
 	w.done = true
 	if w.gatherer.end(w); w.rounds.Identity == nil {
 		for _, m := range w.members {
-			m.answer(refuseToGather(protocol.Unavailable, "it is stopping"))
+			m.answer(gather.Refuse(protocol.Unavailable, "it is stopping"))
 		}
 		return
 	}
 	fate := protocol.Alone
-	if w.carried || w.Now < w.gathering.warmAt && len(w.rounds.Pieces) >= manyPieces {
+	if w.carried || w.Now < w.gathering.warmAt && len(w.rounds.Pieces) >= gather.ManyPieces {
 		fate = protocol.Again
 	}
 	for _, p := range w.rounds.Pieces {

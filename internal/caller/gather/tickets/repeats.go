@@ -1,6 +1,9 @@
-package gather
+package tickets
 
-import "meterline/internal/wire/protocol"
+import (
+	"meterline/internal/caller/gather"
+	"meterline/internal/wire/protocol"
+)
 
 // A courier that fails leaves all of a write's offers in doubt, and to recall them would take a call to nearly every node.
 // But their gatherers still know. So the sender repeats each offer, ticket and all, by another courier, and the gatherer takes whichever comes first.
@@ -21,7 +24,7 @@ func (o *offer) repeat(answer func(*protocol.GatherReply)) *protocol.GatherReply
 	case o.reply != nil:
 		return new(*o.reply)
 	case len(o.waiting) > maxRepeats:
-		return doubtAll()
+		return gather.DoubtAll()
 	}
 	o.waiting = append(o.waiting, answer)
 	return nil

@@ -1,10 +1,11 @@
-package gather
+package tickets
 
 import (
 	"slices"
 	"time"
 
 	"meterline/internal/base/flow"
+	"meterline/internal/caller/gather"
 	"meterline/internal/caller/write"
 	"meterline/internal/cluster"
 	"meterline/internal/points/batch"
@@ -37,13 +38,13 @@ type rollCheck struct {
 // rollFor returns the wave that some entries are to join. It needs mu.
 func (g *Gatherer) rollFor(now time.Duration, at *gathering, request *protocol.GatherRequest) *Wave {
 	w := at.enrolling
-	if w == nil || w.closed {
-		w = g.newWave(at, boarding{departure: departure{leaveAt: g.departureOf(now, at)}, tempo: at.tempo, roll: &roll{ids: request.IDs}})
+	if w == nil || w.Closed {
+		w = g.newWave(at, boarding{Departure: gather.Departure{LeaveAt: g.departureOf(now, at)}, Tempo: at.Tempo, roll: &roll{ids: request.IDs}})
 		at.enrolling = w
 	}
 	w.roll.notify, w.roll.ids = w.roll.notify || request.Notify, write.JoinsMore(w.roll.ids, request.IDs)
-	if at.traffic.add(now, at.beat, batch.Batch(request.Batch).Len()) < manyPieces { // so few would meet no others in their ranges
-		w.leaveBy(now)
+	if at.traffic.Add(now, at.Beat, batch.Batch(request.Batch).Len()) < gather.ManyPieces { // so few would meet no others in their ranges
+		w.LeaveBy(now)
 	}
 	return w
 }

@@ -1,4 +1,4 @@
-package gather
+package tickets
 
 import (
 	"time"
@@ -51,5 +51,5 @@ func (w *Wave) keepsInInflux(p *write.Piece) bool {
 
 // tooLateForInflux reports whether the write is to wait for its end. To fail at once would only bring its repeat sooner.
 func (s *scatter) tooLateForInflux() bool {
-	return s.metInflux && !s.begun && s.Due(s.Deadline-influxTime)
+	return s.metInflux && !s.Begun && s.Due(s.Deadline-influxTime)
 }

@@ -1,4 +1,4 @@
-package gather
+package tickets
 
 import (
 	"maps"
@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"meterline/internal/caller/gather"
 	"meterline/internal/cluster/receipts"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -13,6 +14,9 @@ import (
 
 // maxSpares bounds the tickets that are kept for one span.
 const maxSpares = 64
+
+// A courier hands a spare ticket on for stockBeats. It must then have time to come back.
+const stockBeats = 5
 
 // spareLife is how long a spare ticket is used. An older one would have its wave compared with too many later writes.
 func spareLife(pace time.Duration) time.Duration { return 8 * pace }
@@ -80,4 +84,20 @@ func (s *spares) take(at spot, since time.Duration) receipts.Ticket {
 	}
 	s.kept[at] = list[:len(list)-1]
 	return list[len(list)-1].ticket
+}
+
+// FromStock implements gather.FormerGatherer. A courier keeps the spare tickets for its next writes, since one sender has too few to have any in hand.
+func (g *Gatherer) FromStock(now time.Duration, addr string, item *protocol.ParcelItem) *protocol.GatherReply {
+	if len(item.Request.Batch) > 0 || item.Begun {
+		return nil
+	}
+	if ticket := g.stock.takeOldest(spot{item.Request.Span, addr}, now-stockBeats*gather.TempoOf(&item.Request).Pace); ticket != noTicket {
+		return &protocol.GatherReply{Spare: ticket}
+	}
+	return nil
+}
+
+// Stock implements gather.FormerGatherer.
+func (g *Gatherer) Stock(addr string, span keys.Span, reply *protocol.GatherReply) {
+	g.stock.keep(spot{span, addr}, reply.Spare, g.clock())
 }

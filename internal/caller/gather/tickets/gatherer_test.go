@@ -1,10 +1,11 @@
-package gather
+package tickets
 
 import (
 	"math/rand/v2"
 	"testing"
 	"time"
 
+	"meterline/internal/caller/gather"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/write"
 	"meterline/internal/points/batch"
@@ -13,10 +14,12 @@ import (
 )
 
 // idleGatherer returns a way to call one whose waves never leave. The reply is nil if the call waits for its wave.
-func idleGatherer() (*Gatherer, func(protocol.GatherRequest) *protocol.GatherReply) {
+func idleGatherer() (*gather.Gatherer, func(protocol.GatherRequest) *protocol.GatherReply) {
 	router := route.New(route.Config{Rand: rand.New(rand.NewPCG(1, 1))})
-	sender := NewSender(router, 0)
-	g := NewGatherer(sender, write.NewWriter(router, sender), func() time.Duration { return time.Second }, 0, func(Task) {})
+	sender := gather.NewSender(router, 0, new(Sender))
+	writer, clock := write.NewWriter(router, sender), func() time.Duration { return time.Second }
+	g := gather.NewGatherer(sender, writer, clock, 0, func(gather.Task) {})
+	g.Former = NewGatherer(g, router, sender, writer, clock)
 	return g, func(request protocol.GatherRequest) (reply *protocol.GatherReply) {
 		g.Take(&protocol.ParcelItem{Request: request}, func(answer *protocol.GatherReply) { reply = answer })
 		return reply
@@ -59,8 +62,8 @@ func TestAFullGathererRefusesNewWritesBeforeBegunOnes(t *testing.T) {
 		if call(protocol.GatherRequest{}).Fault.Code == protocol.Overloaded {
 			takenWhileShut++
 		}
-		if g.bytes > g.maxBytes {
-			t.Fatalf("it holds %d bytes", g.bytes)
+		if held, most := g.Held(); held > most {
+			t.Fatalf("it holds %d bytes", held)
 		}
 	}
 	if takenWhileShut < 10 {

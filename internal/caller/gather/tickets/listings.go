@@ -1,4 +1,4 @@
-package gather
+package tickets
 
 import (
 	"cmp"
@@ -58,9 +58,10 @@ func (w *Wave) NoteListed(registration *write.Registration, entries []string) {
 	g.mu.Lock()
 	date := g.last.Date
 	g.mu.Unlock()
+	_, maxBytes := g.host.Held()
 	for at, p := range registration.Pieces {
 		if pairs := byPiece[at]; len(pairs) > 0 {
-			g.listings.add(w.Now, pairs, &listing{voucher{w.rounds.SpanOf(p.From, p.To), p.AskedAt}, date}, g.maxBytes/listingShare)
+			g.listings.add(w.Now, pairs, &listing{voucher{w.rounds.SpanOf(p.From, p.To), p.AskedAt}, date}, maxBytes/listingShare)
 		}
 	}
 }
