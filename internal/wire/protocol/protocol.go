@@ -86,6 +86,10 @@ const (
 	Undecided
 	// Behind: the scan would wait for this keeper's slow disk. See ScanRequest.Elsewhere.
 	Behind
+	// Stale: the range has been closed to adds of that era. See Added.Era. Since version 7.
+	Stale
+	// Differs: a sender's add would change a value. Since version 7.
+	Differs
 )
 
 // Fault is the outcome of a request. The zero value is success.

@@ -12,7 +12,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple WriteRequest WritePiece Vouched WriteReply WriteResult
+//msgp:tuple WriteRequest WritePiece Vouched Adds Listing WriteReply WriteResult Added Fence
 //msgp:replace whereabouts.Kind with:uint8
 //msgp:replace whereabouts.Stamp with:uint64
 //msgp:replace Ticket with:uint64
@@ -87,6 +87,29 @@ type WritePiece struct {
 	Onsets format.Field[format.V6, turns.Onsets]
 	// Vouched may come in place of Registered.
 	Vouched format.Field[format.V6, Vouched]
+	// Adds means that the piece changes no value. The leader compares it with its store, so it needs no Seen.
+	Adds format.Field[format.V7, Adds]
+	// Listed goes with Registered or Vouched. Without it, the piece closes its range to earlier adds.
+	Listed format.Field[format.V7, Listing]
+}
+
+// Adds are points that anyone may send, late or twice.
+//
+// A gatherer's have no writer and no Since, and are judged afresh each time, series by series: see Added.
+// A sender's are saved whole or not at all, like any piece, and may be refused with Differs or Stale.
+type Adds struct {
+	// Era is the least of those in which the points were offered.
+	Era whereabouts.Stamp
+	// InDoubt says that they are a sender's, which a gatherer may have saved.
+	InDoubt bool
+}
+
+// Listing is what the registrations of a piece's meters found in the directory.
+type Listing struct {
+	// Fence is the greatest that they met, or zero.
+	Fence whereabouts.Stamp
+	// Familiar says that one of the meters has another entry.
+	Familiar bool
 }
 
 // Vouched names series of a piece whose meters were registered for earlier writes, before its senders last wanted it saved.
@@ -112,7 +135,7 @@ type WriteResult struct {
 	// Index is a committed entry of the range, with OK, Unregistered, Forgotten, Outdated and Overtaken, and perhaps NotLeader.
 	Index whereabouts.Stamp
 	// Unregistered lists the series that need a directory entry or a turn, by their
-	// position among the batch's series.
+	// position among the batch's series. With a gatherer's adds it comes with OK, and those series were left out.
 	Unregistered []uint32
 	// Notify says that the entries are not enough: the meters' other feeders must be told.
 	Notify bool
@@ -139,4 +162,19 @@ type WriteResult struct {
 	Rule format.Field[format.V5, turns.Rule]
 	// ReachesBack may come with Unregistered. The piece is earlier than its feeder's turn, as the next may be, so it should ask for all times.
 	ReachesBack format.Field[format.V6, Flag]
+	// Added answers adds, with OK or Stale.
+	Added format.Field[format.V7, Added]
+	// Listed comes with saved entries of the directory, and is its fence.
+	Listed format.Field[format.V7, Fence]
 }
+
+// Added is what became of adds. With OK, all of a gatherer's series are saved but those in Back and Unregistered, which may be all.
+type Added struct {
+	// Back has the ascending positions of the series that only their senders may write.
+	Back []uint32
+	// Era is, with Stale, the least that would pass. With OK it is the range's fence.
+	Era whereabouts.Stamp
+}
+
+// Fence is an era before which no add may pass, or zero.
+type Fence struct{ Era whereabouts.Stamp }

@@ -17,6 +17,204 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Added) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Back)))
+	for za0001 := range z.Back {
+		o = msgp.AppendUint32(o, z.Back[za0001])
+	}
+	o = msgp.AppendUint64(o, uint64(z.Era))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Added) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Back")
+		return
+	}
+	if zb0002 > z1ada6268limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Back) >= int(zb0002) {
+		z.Back = (z.Back)[:zb0002]
+	} else {
+		z.Back = make([]uint32, zb0002)
+	}
+	for za0001 := range z.Back {
+		z.Back[za0001], bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Back", za0001)
+			return
+		}
+	}
+	{
+		var zb0003 uint64
+		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Era")
+			return
+		}
+		z.Era = whereabouts.Stamp(zb0003)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Added) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Back) * (msgp.Uint32Size)) + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Adds) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, uint64(z.Era))
+	o = msgp.AppendBool(o, z.InDoubt)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Adds) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Era")
+			return
+		}
+		z.Era = whereabouts.Stamp(zb0002)
+	}
+	z.InDoubt, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "InDoubt")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Adds) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Fence) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendUint64(o, uint64(z.Era))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Fence) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 1 {
+		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Era")
+			return
+		}
+		z.Era = whereabouts.Stamp(zb0002)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Fence) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Listing) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, uint64(z.Fence))
+	o = msgp.AppendBool(o, z.Familiar)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Listing) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fence")
+			return
+		}
+		z.Fence = whereabouts.Stamp(zb0002)
+	}
+	z.Familiar, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Familiar")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Listing) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Vouched) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -716,10 +914,10 @@ type plainWritePiece WritePiece
 
 // MarshalMsg implements msgp.Marshaler
 func (z *WritePiece) MarshalMsg(b []byte) ([]byte, error) {
-	if z.SampleWeight.IsZero() && z.Onsets.IsZero() && z.Vouched.IsZero() {
+	if z.SampleWeight.IsZero() && z.Onsets.IsZero() && z.Vouched.IsZero() && z.Adds.IsZero() && z.Listed.IsZero() {
 		return (*plainWritePiece)(z).MarshalMsg(b)
 	}
-	return format.AppendExtended(b, (*plainWritePiece)(z), format.SlotOf(&z.SampleWeight), format.SlotOf(&z.Onsets), format.SlotOf(&z.Vouched))
+	return format.AppendExtended(b, (*plainWritePiece)(z), format.SlotOf(&z.SampleWeight), format.SlotOf(&z.Onsets), format.SlotOf(&z.Vouched), format.SlotOf(&z.Adds), format.SlotOf(&z.Listed))
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
@@ -728,25 +926,27 @@ func (z *WritePiece) UnmarshalMsg(b []byte) ([]byte, error) {
 	z.SampleWeight = unset.SampleWeight
 	z.Onsets = unset.Onsets
 	z.Vouched = unset.Vouched
+	z.Adds = unset.Adds
+	z.Listed = unset.Listed
 	if !format.IsExtended(b) {
 		return (*plainWritePiece)(z).UnmarshalMsg(b)
 	}
-	return format.ReadExtended(b, (*plainWritePiece)(z), format.SlotOf(&z.SampleWeight), format.SlotOf(&z.Onsets), format.SlotOf(&z.Vouched))
+	return format.ReadExtended(b, (*plainWritePiece)(z), format.SlotOf(&z.SampleWeight), format.SlotOf(&z.Onsets), format.SlotOf(&z.Vouched), format.SlotOf(&z.Adds), format.SlotOf(&z.Listed))
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WritePiece) Msgsize() int {
-	return format.SizeExtended((*plainWritePiece)(z), format.SlotOf(&z.SampleWeight), format.SlotOf(&z.Onsets), format.SlotOf(&z.Vouched))
+	return format.SizeExtended((*plainWritePiece)(z), format.SlotOf(&z.SampleWeight), format.SlotOf(&z.Onsets), format.SlotOf(&z.Vouched), format.SlotOf(&z.Adds), format.SlotOf(&z.Listed))
 }
 
 type plainWriteResult WriteResult
 
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteResult) MarshalMsg(b []byte) ([]byte, error) {
-	if z.Rule.IsZero() && z.ReachesBack.IsZero() {
+	if z.Rule.IsZero() && z.ReachesBack.IsZero() && z.Added.IsZero() && z.Listed.IsZero() {
 		return (*plainWriteResult)(z).MarshalMsg(b)
 	}
-	return format.AppendExtended(b, (*plainWriteResult)(z), format.SlotOf(&z.Rule), format.SlotOf(&z.ReachesBack))
+	return format.AppendExtended(b, (*plainWriteResult)(z), format.SlotOf(&z.Rule), format.SlotOf(&z.ReachesBack), format.SlotOf(&z.Added), format.SlotOf(&z.Listed))
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
@@ -754,13 +954,15 @@ func (z *WriteResult) UnmarshalMsg(b []byte) ([]byte, error) {
 	var unset WriteResult
 	z.Rule = unset.Rule
 	z.ReachesBack = unset.ReachesBack
+	z.Added = unset.Added
+	z.Listed = unset.Listed
 	if !format.IsExtended(b) {
 		return (*plainWriteResult)(z).UnmarshalMsg(b)
 	}
-	return format.ReadExtended(b, (*plainWriteResult)(z), format.SlotOf(&z.Rule), format.SlotOf(&z.ReachesBack))
+	return format.ReadExtended(b, (*plainWriteResult)(z), format.SlotOf(&z.Rule), format.SlotOf(&z.ReachesBack), format.SlotOf(&z.Added), format.SlotOf(&z.Listed))
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WriteResult) Msgsize() int {
-	return format.SizeExtended((*plainWriteResult)(z), format.SlotOf(&z.Rule), format.SlotOf(&z.ReachesBack))
+	return format.SizeExtended((*plainWriteResult)(z), format.SlotOf(&z.Rule), format.SlotOf(&z.ReachesBack), format.SlotOf(&z.Added), format.SlotOf(&z.Listed))
 }
