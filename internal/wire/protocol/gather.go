@@ -53,7 +53,12 @@ type GatherSpan struct {
 	Gatherers []string
 }
 
-// GatherRequest asks for a ticket if it has no Batch. Otherwise it offers readings with a ticket, or with none directory entries, or readings that are Doubted.
+// EraStamp is an era: a whereabouts.Stamp of the first range, or zero.
+type EraStamp uint64
+
+// GatherRequest is for a relay if it has an Era. It then offers readings as adds, or directory entries, or with no Batch asks for a permit.
+//
+// Otherwise it is of version 6. It asks for a ticket if it has no Batch, or offers readings with a ticket, or with none directory entries, or readings that are Doubted.
 type GatherRequest struct {
 	// Span and Pace are from the plan. Sender is the write's own writer.
 	Span   keys.Span
@@ -72,10 +77,12 @@ type GatherRequest struct {
 	Notify bool
 	// Beat is from the plan.
 	Beat format.Field[format.V6, Beat]
+	// Era is the one that the sender knew when it first offered the readings. For entries and permits it is only set.
+	Era format.Field[format.V7, EraStamp]
 }
 
 // GatherReply answers either. With a Fault nothing was saved, and Overtaken means that the ticket is too old.
-// Unavailable asks for another gatherer, and Moved for another courier.
+// Unavailable asks for another gatherer, and Moved for another courier. One with no Fault is a permit, if that was asked for.
 type GatherReply struct {
 	Fault Fault
 	// Ticket is the one that was asked for, or the one for the points that are to come Again.
@@ -93,6 +100,10 @@ type GatherReply struct {
 	Gone bool
 	// Reaches means that the ranges of all Doubted points have answered the gatherer, which can therefore recall them.
 	Reaches bool
+	// Era is the newest that a relay knows.
+	Era format.Field[format.V7, EraStamp]
+	// Listed is the greatest fence of the directory that a relay's Saved entries have met, and at least 1.
+	Listed format.Field[format.V7, EraStamp]
 }
 
 // Outcome names the worst that has become of an offer's points.
@@ -102,6 +113,9 @@ func (r *GatherReply) Outcome() string {
 	}
 	worst := Saved
 	for _, stretch := range r.Unsaved {
+		if stretch.Fate == Stale { // which is as bad
+			stretch.Fate = Again
+		}
 		worst = max(worst, stretch.Fate)
 	}
 	return [...]string{Saved: "saved", Expired: "saved", Again: "again", Alone: "alone", Doubted: "doubted"}[worst]
@@ -113,7 +127,7 @@ type Stretch struct {
 	Fate     Fate
 }
 
-// Fate is what a wave made of a point.
+// Fate is what a gatherer made of a point. Any but Saved and Doubted promises that no attempt of this offer has saved a reading, or will.
 type Fate uint8
 
 // The fates.
@@ -121,10 +135,12 @@ const (
 	Saved Fate = iota
 	// Expired: it is older than the retention.
 	Expired
-	// Again: it is not saved, and its sender must show that it is still there.
+	// Again: it is not saved, and its sender must show that it is still there. A relay says so only of an entry, which it may yet save.
 	Again
 	// Alone: it is not saved, and its sender must take it to its range.
 	Alone
-	// Doubted: the wave may have saved it, or may yet. Its sender must recall the ticket.
+	// Doubted: the gatherer may have saved it, or may yet. Its sender must recall the ticket, or if there is none only ever add it.
 	Doubted
+	// Stale: its range is fenced against the offer's era. Its sender may offer it again with a newer one. Since version 7.
+	Stale
 )

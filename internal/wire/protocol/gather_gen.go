@@ -43,6 +43,34 @@ func (z Beat) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z EraStamp) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint64(o, uint64(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *EraStamp) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint64
+		zb0001, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = EraStamp(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z EraStamp) Msgsize() (s int) {
+	s = msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Fate) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -67,124 +95,6 @@ func (z *Fate) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Fate) Msgsize() (s int) {
 	s = msgp.Uint8Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *GatherReply) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
-	o, err = z.Fault.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Fault")
-		return
-	}
-	o, err = z.Ticket.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Ticket")
-		return
-	}
-	o, err = z.Spare.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Spare")
-		return
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Unsaved)))
-	for za0001 := range z.Unsaved {
-		o, err = z.Unsaved[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Unsaved", za0001)
-			return
-		}
-	}
-	o = msgp.AppendInt64(o, z.Horizon)
-	o = msgp.AppendBool(o, z.Strained)
-	o = msgp.AppendBool(o, z.Gone)
-	o = msgp.AppendBool(o, z.Reaches)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *GatherReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
-		return
-	}
-	bts, err = z.Fault.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Fault")
-		return
-	}
-	bts, err = z.Ticket.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Ticket")
-		return
-	}
-	bts, err = z.Spare.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Spare")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Unsaved")
-		return
-	}
-	if zb0002 > z346cb9e2limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Unsaved) >= int(zb0002) {
-		z.Unsaved = (z.Unsaved)[:zb0002]
-	} else {
-		z.Unsaved = make([]Stretch, zb0002)
-	}
-	for za0001 := range z.Unsaved {
-		bts, err = z.Unsaved[za0001].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Unsaved", za0001)
-			return
-		}
-	}
-	z.Horizon, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Horizon")
-		return
-	}
-	z.Strained, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Strained")
-		return
-	}
-	z.Gone, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Gone")
-		return
-	}
-	z.Reaches, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Reaches")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *GatherReply) Msgsize() (s int) {
-	s = 1 + z.Fault.Msgsize() + z.Ticket.Msgsize() + z.Spare.Msgsize() + msgp.ArrayHeaderSize
-	for za0001 := range z.Unsaved {
-		s += z.Unsaved[za0001].Msgsize()
-	}
-	s += msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -521,6 +431,124 @@ func (z *plainGatherPlan) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *plainGatherReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 8
+	o = append(o, 0x98)
+	o, err = z.Fault.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Fault")
+		return
+	}
+	o, err = z.Ticket.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Ticket")
+		return
+	}
+	o, err = z.Spare.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Spare")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unsaved)))
+	for za0001 := range z.Unsaved {
+		o, err = z.Unsaved[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Unsaved", za0001)
+			return
+		}
+	}
+	o = msgp.AppendInt64(o, z.Horizon)
+	o = msgp.AppendBool(o, z.Strained)
+	o = msgp.AppendBool(o, z.Gone)
+	o = msgp.AppendBool(o, z.Reaches)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *plainGatherReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+		return
+	}
+	bts, err = z.Fault.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Fault")
+		return
+	}
+	bts, err = z.Ticket.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ticket")
+		return
+	}
+	bts, err = z.Spare.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Spare")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Unsaved")
+		return
+	}
+	if zb0002 > z346cb9e2limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Unsaved) >= int(zb0002) {
+		z.Unsaved = (z.Unsaved)[:zb0002]
+	} else {
+		z.Unsaved = make([]Stretch, zb0002)
+	}
+	for za0001 := range z.Unsaved {
+		bts, err = z.Unsaved[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unsaved", za0001)
+			return
+		}
+	}
+	z.Horizon, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Horizon")
+		return
+	}
+	z.Strained, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Strained")
+		return
+	}
+	z.Gone, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Gone")
+		return
+	}
+	z.Reaches, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Reaches")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *plainGatherReply) Msgsize() (s int) {
+	s = 1 + z.Fault.Msgsize() + z.Ticket.Msgsize() + z.Spare.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Unsaved {
+		s += z.Unsaved[za0001].Msgsize()
+	}
+	s += msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *plainGatherRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 9
@@ -662,27 +690,54 @@ func (z *GatherPlan) Msgsize() int {
 	return format.SizeExtended((*plainGatherPlan)(z), format.SlotOf(&z.Youth), format.SlotOf(&z.Beat))
 }
 
+type plainGatherReply GatherReply
+
+// MarshalMsg implements msgp.Marshaler
+func (z *GatherReply) MarshalMsg(b []byte) ([]byte, error) {
+	if z.Era.IsZero() && z.Listed.IsZero() {
+		return (*plainGatherReply)(z).MarshalMsg(b)
+	}
+	return format.AppendExtended(b, (*plainGatherReply)(z), format.SlotOf(&z.Era), format.SlotOf(&z.Listed))
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *GatherReply) UnmarshalMsg(b []byte) ([]byte, error) {
+	var unset GatherReply
+	z.Era = unset.Era
+	z.Listed = unset.Listed
+	if !format.IsExtended(b) {
+		return (*plainGatherReply)(z).UnmarshalMsg(b)
+	}
+	return format.ReadExtended(b, (*plainGatherReply)(z), format.SlotOf(&z.Era), format.SlotOf(&z.Listed))
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *GatherReply) Msgsize() int {
+	return format.SizeExtended((*plainGatherReply)(z), format.SlotOf(&z.Era), format.SlotOf(&z.Listed))
+}
+
 type plainGatherRequest GatherRequest
 
 // MarshalMsg implements msgp.Marshaler
 func (z *GatherRequest) MarshalMsg(b []byte) ([]byte, error) {
-	if z.Beat.IsZero() {
+	if z.Beat.IsZero() && z.Era.IsZero() {
 		return (*plainGatherRequest)(z).MarshalMsg(b)
 	}
-	return format.AppendExtended(b, (*plainGatherRequest)(z), format.SlotOf(&z.Beat))
+	return format.AppendExtended(b, (*plainGatherRequest)(z), format.SlotOf(&z.Beat), format.SlotOf(&z.Era))
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *GatherRequest) UnmarshalMsg(b []byte) ([]byte, error) {
 	var unset GatherRequest
 	z.Beat = unset.Beat
+	z.Era = unset.Era
 	if !format.IsExtended(b) {
 		return (*plainGatherRequest)(z).UnmarshalMsg(b)
 	}
-	return format.ReadExtended(b, (*plainGatherRequest)(z), format.SlotOf(&z.Beat))
+	return format.ReadExtended(b, (*plainGatherRequest)(z), format.SlotOf(&z.Beat), format.SlotOf(&z.Era))
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GatherRequest) Msgsize() int {
-	return format.SizeExtended((*plainGatherRequest)(z), format.SlotOf(&z.Beat))
+	return format.SizeExtended((*plainGatherRequest)(z), format.SlotOf(&z.Beat), format.SlotOf(&z.Era))
 }
