@@ -86,8 +86,8 @@ const (
 	Undecided
 	// Behind: the scan would wait for this keeper's slow disk. See ScanRequest.Elsewhere.
 	Behind
-	// Stale: the range has been closed to adds of that era. See Added.Era. Since version 7.
-	Stale
+	// OldEra: the range has been closed to adds of that era. See Added.Era. Since version 7.
+	OldEra
 	// Differs: a sender's add would change a value. Since version 7.
 	Differs
 )

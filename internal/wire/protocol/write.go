@@ -96,7 +96,7 @@ type WritePiece struct {
 // Adds are points that anyone may send, late or twice.
 //
 // A gatherer's have no writer and no Since, and are judged afresh each time, series by series: see Added.
-// A sender's are saved whole or not at all, like any piece, and may be refused with Differs or Stale.
+// A sender's are saved whole or not at all, like any piece, and may be refused with Differs or OldEra.
 type Adds struct {
 	// Era is the least of those in which the points were offered.
 	Era whereabouts.Stamp
@@ -162,7 +162,7 @@ type WriteResult struct {
 	Rule format.Field[format.V5, turns.Rule]
 	// ReachesBack may come with Unregistered. The piece is earlier than its feeder's turn, as the next may be, so it should ask for all times.
 	ReachesBack format.Field[format.V6, Flag]
-	// Added answers adds, with OK or Stale.
+	// Added answers adds, with OK or OldEra.
 	Added format.Field[format.V7, Added]
 	// Listed comes with saved entries of the directory, and is its fence.
 	Listed format.Field[format.V7, Fence]
@@ -172,7 +172,7 @@ type WriteResult struct {
 type Added struct {
 	// Back has the ascending positions of the series that only their senders may write.
 	Back []uint32
-	// Era is, with Stale, the least that would pass. With OK it is the range's fence.
+	// Era is, with OldEra, the least that would pass. With OK it is the range's fence.
 	Era whereabouts.Stamp
 }
 
