@@ -21,11 +21,27 @@ type Effect struct {
 	Changed bool
 	// Right is the first state of the range that a Split or a Refound made.
 	Right *State
+	// Fencing has the positions of the saved writes that hold back earlier adds of their own meters: they closed the range, or carried a fence to it.
+	Fencing []int
 }
 
 // Apply advances the state by one committed entry.
 func (s *State) Apply(at cluster.Position, command *Command) Effect {
 	s.Applied = at
+	before := s.fencedMarks()
+	if !command.ShutsOut.IsZero() {
+		s.closeToAdds()
+	}
+	effect := s.apply(at, command)
+	if s.LossAccepted != before.lossAccepted {
+		s.fenceLoss()
+	} else if s.fencedMarks() != before {
+		s.closeToAdds()
+	}
+	return effect
+}
+
+func (s *State) apply(at cluster.Position, command *Command) Effect {
 	if c := command.Change; c != nil {
 		if c.Generation != 0 && c.Generation != s.Descriptor.Generation() {
 			return Effect{}
@@ -58,6 +74,7 @@ func (s *State) Apply(at cluster.Position, command *Command) Effect {
 		return Effect{Changed: true}
 	}
 	verdicts := make([]Verdict, len(command.Writes))
+	var fencing []int
 	for i := range command.Writes {
 		w := &command.Writes[i]
 		if w.Kind == whereabouts.Recall {
@@ -70,7 +87,13 @@ func (s *State) Apply(at cluster.Position, command *Command) Effect {
 			if w.Tickets != nil {
 				s.Receipts.Save(w.Tickets, s.Erased.Retention.Oldest())
 			}
-			if s.Retries.record(w, at.Index, s.Erased.Retention); w.Kind == whereabouts.Notice || w.Kind == whereabouts.Doubt {
+			if s.fenceWrite(w) {
+				fencing = append(fencing, i)
+			}
+			if !w.IsGathered() {
+				s.Retries.record(w, at.Index, s.Erased.Retention)
+			}
+			if w.Kind == whereabouts.Notice || w.Kind == whereabouts.Doubt {
 				s.note(w)
 			}
 			if s.noteClaims(w); w.takesTurns() {
@@ -83,7 +106,7 @@ func (s *State) Apply(at cluster.Position, command *Command) Effect {
 		}
 	}
 	s.Retries.evict()
-	return Effect{Verdicts: verdicts}
+	return Effect{Verdicts: verdicts, Fencing: fencing}
 }
 
 // Judge returns the verdict that w would get as the next entry.
@@ -96,6 +119,9 @@ func (s *State) Judge(w *Write) Verdict {
 			return Saved
 		}
 		return Repeated
+	}
+	if w.IsGathered() {
+		return s.judgeGathered(w)
 	}
 	verdict := s.Retries.Judge(w)
 	if verdict == Saved && w.Tickets != nil && !s.isOpen(w.Tickets) {
@@ -113,7 +139,7 @@ func (s *State) Judge(w *Write) Verdict {
 	if verdict == Saved && w.Since < s.ruledSince(w) {
 		return Outdated
 	}
-	if verdict == Saved && w.Checked != 0 && (w.Checked < s.Doubted || !s.Whereabouts.Accepts(w.Checked)) {
+	if verdict == Saved && s.isStale(w) {
 		return Stale
 	}
 	if verdict == Saved && w.takesTurns() {
@@ -123,6 +149,10 @@ func (s *State) Judge(w *Write) Verdict {
 		return OutOfTurn
 	}
 	return verdict
+}
+
+func (s *State) isStale(w *Write) bool {
+	return w.Checked != 0 && (w.Checked < s.Doubted || !s.Whereabouts.Accepts(w.Checked))
 }
 
 func (s *State) isOpen(tickets *receipts.Tickets) bool {
@@ -159,6 +189,10 @@ func (s *State) change(c *Change) {
 		s.unname()
 	case Presplit:
 		s.Presplit = c.Plan
+	case Open:
+		s.open(c)
+	case CloseListing:
+		s.closeListing()
 	case Checkpoint:
 		s.Checkpoint = s.Applied.Index
 	case RaiseFloor:
@@ -233,6 +267,7 @@ func (s *State) raise(to format.Version) {
 		s.endEarlierRule()
 	}
 	s.Raised = max(s.Raised, to)
+	s.beginFences()
 }
 
 func (s *State) acceptLoss(c *Change) {

@@ -25,6 +25,8 @@ type Command struct {
 	Proposal uint64
 	Writes   []Write
 	Change   *Change
+	// ShutsOut stands for pieces of the kind ShutOut, whose keys are not logged.
+	ShutsOut format.Field[format.V7, Flag]
 }
 
 // Write is one piece of a client's write. See protocol.WriteRequest.
@@ -47,6 +49,10 @@ type Write struct {
 	Outline []byte `msg:",zerocopy"`
 	// Onsets go with Joined.
 	Onsets format.Field[format.V6, turns.Onsets]
+	// Adder is set if the points change no value.
+	Adder format.Field[format.V7, Adder]
+	// Listed is set through Carry, if any of the meters were registered or vouched for.
+	Listed format.Field[format.V7, Carried]
 }
 
 // Action is the kind of a Change. The numbers are stored.
@@ -108,12 +114,18 @@ const (
 	Unname
 	// Presplit gives the range a Plan, or ends the one that it has. Since version 6.
 	Presplit
+	// RaiseEra changes nothing. In the first range, its stamp is a new era. Since version 7, as are the next two.
+	RaiseEra
+	// Open brings the range an Opening.
+	Open
+	// CloseListing closes the directory's fence.
+	CloseListing
 
 	endOfActions
 )
 
 // addedIn has the version of each action that came after the first. No leader proposes one sooner.
-var addedIn = map[Action]format.Version{Unname: 5, Presplit: 6}
+var addedIn = map[Action]format.Version{Unname: 5, Presplit: 6, RaiseEra: 7, Open: 7, CloseListing: 7}
 
 // Since returns the version that a range must have logged before it takes the action.
 func (a Action) Since() format.Version { return max(addedIn[a], format.First) }
@@ -152,8 +164,9 @@ type Change struct {
 	// Unused keeps the place of a field that stored entries may have.
 	Unused uint64
 	// Turns is absent before format 4.
-	Turns *turns.Change
-	Plan  format.Field[format.V6, presplit.Plan]
+	Turns   *turns.Change
+	Plan    format.Field[format.V6, presplit.Plan]
+	Opening format.Field[format.V7, Opening]
 }
 
 // Raises returns the version that a SetVersion names, and zero for any other command.

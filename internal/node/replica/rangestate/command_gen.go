@@ -49,105 +49,6 @@ func (z Action) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, z.Proposal)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Writes)))
-	for za0001 := range z.Writes {
-		o, err = z.Writes[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Writes", za0001)
-			return
-		}
-	}
-	if z.Change == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Change.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Change")
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.Proposal, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Proposal")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Writes")
-		return
-	}
-	if zb0002 > z5439c54climitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Writes) >= int(zb0002) {
-		z.Writes = (z.Writes)[:zb0002]
-	} else {
-		z.Writes = make([]Write, zb0002)
-	}
-	for za0001 := range z.Writes {
-		bts, err = z.Writes[za0001].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Writes", za0001)
-			return
-		}
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.Change = nil
-	} else {
-		if z.Change == nil {
-			z.Change = new(Change)
-		}
-		bts, err = z.Change.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Change")
-			return
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Command) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Writes {
-		s += z.Writes[za0001].Msgsize()
-	}
-	if z.Change == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Change.Msgsize()
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *plainChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 15
@@ -491,6 +392,105 @@ func (z *plainChange) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *plainCommand) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Proposal)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Writes)))
+	for za0001 := range z.Writes {
+		o, err = z.Writes[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Writes", za0001)
+			return
+		}
+	}
+	if z.Change == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Change.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Change")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *plainCommand) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Proposal, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Proposal")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Writes")
+		return
+	}
+	if zb0002 > z5439c54climitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Writes) >= int(zb0002) {
+		z.Writes = (z.Writes)[:zb0002]
+	} else {
+		z.Writes = make([]Write, zb0002)
+	}
+	for za0001 := range z.Writes {
+		bts, err = z.Writes[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Writes", za0001)
+			return
+		}
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Change = nil
+	} else {
+		if z.Change == nil {
+			z.Change = new(Change)
+		}
+		bts, err = z.Change.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Change")
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *plainCommand) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Writes {
+		s += z.Writes[za0001].Msgsize()
+	}
+	if z.Change == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Change.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *plainWrite) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 11
@@ -706,44 +706,76 @@ type plainChange Change
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Change) MarshalMsg(b []byte) ([]byte, error) {
-	if z.Plan.IsZero() {
+	if z.Plan.IsZero() && z.Opening.IsZero() {
 		return (*plainChange)(z).MarshalMsg(b)
 	}
-	return format.AppendExtended(b, (*plainChange)(z), format.SlotOf(&z.Plan))
+	return format.AppendExtended(b, (*plainChange)(z), format.SlotOf(&z.Plan), format.SlotOf(&z.Opening))
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *Change) UnmarshalMsg(b []byte) ([]byte, error) {
 	var unset Change
 	z.Plan = unset.Plan
+	z.Opening = unset.Opening
 	if !format.IsExtended(b) {
 		return (*plainChange)(z).UnmarshalMsg(b)
 	}
-	return format.ReadExtended(b, (*plainChange)(z), format.SlotOf(&z.Plan))
+	return format.ReadExtended(b, (*plainChange)(z), format.SlotOf(&z.Plan), format.SlotOf(&z.Opening))
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Change) Msgsize() int { return format.SizeExtended((*plainChange)(z), format.SlotOf(&z.Plan)) }
+func (z *Change) Msgsize() int {
+	return format.SizeExtended((*plainChange)(z), format.SlotOf(&z.Plan), format.SlotOf(&z.Opening))
+}
+
+type plainCommand Command
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Command) MarshalMsg(b []byte) ([]byte, error) {
+	if z.ShutsOut.IsZero() {
+		return (*plainCommand)(z).MarshalMsg(b)
+	}
+	return format.AppendExtended(b, (*plainCommand)(z), format.SlotOf(&z.ShutsOut))
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Command) UnmarshalMsg(b []byte) ([]byte, error) {
+	var unset Command
+	z.ShutsOut = unset.ShutsOut
+	if !format.IsExtended(b) {
+		return (*plainCommand)(z).UnmarshalMsg(b)
+	}
+	return format.ReadExtended(b, (*plainCommand)(z), format.SlotOf(&z.ShutsOut))
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Command) Msgsize() int {
+	return format.SizeExtended((*plainCommand)(z), format.SlotOf(&z.ShutsOut))
+}
 
 type plainWrite Write
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Write) MarshalMsg(b []byte) ([]byte, error) {
-	if z.Onsets.IsZero() {
+	if z.Onsets.IsZero() && z.Adder.IsZero() && z.Listed.IsZero() {
 		return (*plainWrite)(z).MarshalMsg(b)
 	}
-	return format.AppendExtended(b, (*plainWrite)(z), format.SlotOf(&z.Onsets))
+	return format.AppendExtended(b, (*plainWrite)(z), format.SlotOf(&z.Onsets), format.SlotOf(&z.Adder), format.SlotOf(&z.Listed))
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *Write) UnmarshalMsg(b []byte) ([]byte, error) {
 	var unset Write
 	z.Onsets = unset.Onsets
+	z.Adder = unset.Adder
+	z.Listed = unset.Listed
 	if !format.IsExtended(b) {
 		return (*plainWrite)(z).UnmarshalMsg(b)
 	}
-	return format.ReadExtended(b, (*plainWrite)(z), format.SlotOf(&z.Onsets))
+	return format.ReadExtended(b, (*plainWrite)(z), format.SlotOf(&z.Onsets), format.SlotOf(&z.Adder), format.SlotOf(&z.Listed))
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Write) Msgsize() int { return format.SizeExtended((*plainWrite)(z), format.SlotOf(&z.Onsets)) }
+func (z *Write) Msgsize() int {
+	return format.SizeExtended((*plainWrite)(z), format.SlotOf(&z.Onsets), format.SlotOf(&z.Adder), format.SlotOf(&z.Listed))
+}

@@ -46,7 +46,12 @@ func Restore(snapshot []byte) (*State, error) {
 
 // Encode returns the data of a log entry.
 func (c *Command) Encode() []byte {
-	encoded, _ := c.MarshalMsg(append(make([]byte, 0, 1+c.Msgsize()), formatVersion)) // cannot fail
+	if !c.ShutsOut.IsZero() {
+		encoded, _ := new(*c).MarshalMsg([]byte{formatVersion}) // a copy, since whatever is encoded with its Fields escapes
+		return encoded
+	}
+	plain := (*plainCommand)(c)
+	encoded, _ := plain.MarshalMsg(append(make([]byte, 0, 1+plain.Msgsize()), formatVersion)) // cannot fail
 	return encoded
 }
 
@@ -56,11 +61,22 @@ func DecodeCommand(data []byte) (c Command, err error) {
 	if len(data) == 0 {
 		return c, nil
 	}
-	err = decode("a log entry", data, c.UnmarshalMsg, c.checkKnown)
+	err = decode("a log entry", data, c.unmarshal, c.checkKnown)
 	for i := 0; err == nil && i < len(c.Writes); i++ {
 		err = batch.Batch(c.Writes[i].Batch).CheckVersion()
 	}
 	return c, err
+}
+
+// unmarshal is UnmarshalMsg for a command that is not to escape.
+func (c *Command) unmarshal(data []byte) (rest []byte, err error) {
+	if !format.IsExtended(data) {
+		return (*plainCommand)(c).UnmarshalMsg(data)
+	}
+	extended := new(Command)
+	rest, err = extended.UnmarshalMsg(data)
+	*c = *extended
+	return rest, err
 }
 
 func decode(what string, data []byte, unmarshal func([]byte) ([]byte, error), checkKnown func(stored []byte) error) error {
@@ -117,6 +133,9 @@ func (c *Command) checkKnown(stored []byte) error {
 		if err := checkValue("kind of write", c.Writes[i].Kind); err != nil {
 			return err
 		}
+		if adder, _ := c.Writes[i].Adder.Get(); !adder.Known() {
+			return checkValue("kind of add", adder)
+		}
 		if c.Writes[i].Kind == whereabouts.Recall && c.Writes[i].Tickets == nil {
 			return errors.New("a recall names no ticket")
 		}
@@ -136,13 +155,10 @@ func (c *Command) checkKnown(stored []byte) error {
 	first.Batch, first.Outline = nil, nil
 	var room [128]byte
 	known, _ := (*plainWrite)(&first).MarshalMsg(room[:0])
-	if !first.Onsets.IsZero() {
-		known, _ = new(first).MarshalMsg(nil) // a copy, since whatever is encoded with its Fields escapes
-	}
-	_, stored, _ = msgp.ReadArrayHeaderBytes(stored)
+	_, stored, _ = msgp.ReadArrayHeaderBytes(format.Unwrapped(stored))
 	stored, _ = msgp.Skip(stored) // Proposal
 	_, stored, _ = msgp.ReadArrayHeaderBytes(stored)
-	return checkFields(stored, known)
+	return checkFields(format.Unwrapped(stored), known)
 }
 
 func checkSeats(seats ...cluster.Seat) (err error) {

@@ -86,6 +86,8 @@ type State struct {
 	Past format.Field[format.V5, lineage.Past]
 	// Presplit is set while the range is being cut and placed ahead of its points.
 	Presplit format.Field[format.V6, presplit.Plan]
+	// Fencing is read through Fences.
+	Fencing format.Field[format.V7, Fences]
 }
 
 // Genesis returns the first state of a founding range.

@@ -589,10 +589,10 @@ type plainState State
 
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) ([]byte, error) {
-	if z.Past.IsZero() && z.Presplit.IsZero() {
+	if z.Past.IsZero() && z.Presplit.IsZero() && z.Fencing.IsZero() {
 		return (*plainState)(z).MarshalMsg(b)
 	}
-	return format.AppendExtended(b, (*plainState)(z), format.SlotOf(&z.Past), format.SlotOf(&z.Presplit))
+	return format.AppendExtended(b, (*plainState)(z), format.SlotOf(&z.Past), format.SlotOf(&z.Presplit), format.SlotOf(&z.Fencing))
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
@@ -600,13 +600,14 @@ func (z *State) UnmarshalMsg(b []byte) ([]byte, error) {
 	var unset State
 	z.Past = unset.Past
 	z.Presplit = unset.Presplit
+	z.Fencing = unset.Fencing
 	if !format.IsExtended(b) {
 		return (*plainState)(z).UnmarshalMsg(b)
 	}
-	return format.ReadExtended(b, (*plainState)(z), format.SlotOf(&z.Past), format.SlotOf(&z.Presplit))
+	return format.ReadExtended(b, (*plainState)(z), format.SlotOf(&z.Past), format.SlotOf(&z.Presplit), format.SlotOf(&z.Fencing))
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *State) Msgsize() int {
-	return format.SizeExtended((*plainState)(z), format.SlotOf(&z.Past), format.SlotOf(&z.Presplit))
+	return format.SizeExtended((*plainState)(z), format.SlotOf(&z.Past), format.SlotOf(&z.Presplit), format.SlotOf(&z.Fencing))
 }
