@@ -26,7 +26,7 @@ func checkErase(method protocol.Method, request *protocol.EraseRequest) (err err
 	case len(request.Spans) == 0 || len(request.Spans) > request.Room(request.Spans):
 		return fmt.Errorf("it must have 1 to %d spans", protocol.MaxEraseSpans)
 	case request.Method() != method || request.OfTurns() && (request.Retention != nil || request.Mark != nil) ||
-		request.Yield != nil && (request.Rule != nil || request.Resurvey):
+		request.OfFences() && method != protocol.MethodRaiseEra && method != protocol.MethodCloseListing || request.Yield != nil && (request.Rule != nil || request.Resurvey):
 		return errors.New("it is not of the kind that the call names")
 	case request.Retention != nil && request.Retention.Period < 0:
 		return errors.New("the retention is negative")
@@ -34,6 +34,8 @@ func checkErase(method protocol.Method, request *protocol.EraseRequest) (err err
 		return errors.New("it is no step of a restore")
 	case len(request.Channels) > protocol.MaxEraseChannels:
 		return fmt.Errorf("it lists more than %d channels", protocol.MaxEraseChannels)
+	case request.OfFences(): // its spans only pick the range
+		return nil
 	}
 	for i, span := range request.Spans {
 		if i > 0 && span.Start.Less(request.Spans[i-1].End) {

@@ -92,7 +92,8 @@ func (r *runner) control(ctx context.Context, method uint8, data []byte) (msgp.M
 			n.Seats.Resent(now, resent)
 			deliver(new(protocol.Fault))
 		}
-	case protocol.MethodTicket, protocol.MethodDelete, protocol.MethodRetain, protocol.MethodMark, protocol.MethodYield, protocol.MethodJoin:
+	case protocol.MethodTicket, protocol.MethodDelete, protocol.MethodRetain, protocol.MethodMark, protocol.MethodYield, protocol.MethodJoin,
+		protocol.MethodRaiseEra, protocol.MethodCloseListing:
 		return r.erase(ctx, method, data)
 	case protocol.MethodUpgrade:
 		raise := new(protocol.UpgradeRequest)

@@ -165,6 +165,9 @@ func (r *runner) runTurn(pushes []transport.Push) (_ []transport.Push, err error
 	if r.node.Seats.HasJobs() && len(r.jobsDue) == 0 {
 		r.jobsDue <- struct{}{}
 	}
+	if r.node.Seats.BeginRaise() {
+		r.raiseDue <- struct{}{} // the last has ended, so there is room
+	}
 	r.metrics.packets.Add(float64(len(packets)))
 	if _, needed := r.node.Seats.NeedsSync(); needed && !r.syncing {
 		r.syncing = true

@@ -42,7 +42,7 @@ type runner struct {
 	pressed int64
 	spacing atomic.Bool
 
-	syncWanted, pauseWanted, jobsDue chan struct{}
+	syncWanted, pauseWanted, jobsDue, raiseDue chan struct{}
 	// syncBegan is the clock when the running sync began, or zero.
 	syncBegan atomic.Int64
 	// longestSync is of those that have ended since the last gauge.
@@ -64,6 +64,7 @@ func (s *server) open(keepFormat bool) (r *runner, err error) {
 	r = &runner{
 		server: s, epoch: time.Now().Add(-time.Second), ballast: ballast{disk: s.disk},
 		shortage: rate.Sometimes{Interval: time.Minute}, loop: newLoop(), syncWanted: make(chan struct{}, 1), pauseWanted: make(chan struct{}, 1), jobsDue: make(chan struct{}, 1),
+		raiseDue: make(chan struct{}, 1),
 	}
 	defer func() {
 		if vfs.Full(err) {
@@ -107,7 +108,7 @@ func (r *runner) clock() time.Duration { return time.Since(r.epoch) }
 func (r *runner) run(ctx context.Context) error {
 	r.node.Seats.SetLooseFiles(r.hasLooseFiles()) // before the loop can report the disk clean
 	group, working := errgroup.WithContext(ctx)
-	for _, work := range []func(context.Context) error{r.runLoop, r.keepLoop, r.syncLog, r.flush, r.compactBriefly, r.compactAtLength, r.scrub, r.verify, r.tidy, r.keepIdentity, r.keepStamps, r.guardFiles, r.clearAside, r.gauge, r.repair, r.prove, r.settle, r.followIDs, r.followRetention, r.tendExchanges, r.followPause} {
+	for _, work := range []func(context.Context) error{r.runLoop, r.keepLoop, r.syncLog, r.flush, r.compactBriefly, r.compactAtLength, r.scrub, r.verify, r.tidy, r.keepIdentity, r.keepStamps, r.guardFiles, r.clearAside, r.gauge, r.repair, r.prove, r.settle, r.raiseEras, r.followIDs, r.followRetention, r.tendExchanges, r.followPause} {
 		group.Go(func() error { return work(working) })
 	}
 	err := group.Wait()

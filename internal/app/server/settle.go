@@ -71,6 +71,22 @@ func (r *runner) settle(ctx context.Context) error {
 	}
 }
 
+// raiseEras gets the eras that open the ranges which this node leads.
+func (r *runner) raiseEras(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-r.raiseDue:
+		}
+		era, err := r.gateway.RaiseEra(ctx)
+		if err != nil {
+			r.Logger.Debug("raising the era", "error", err)
+		}
+		r.post(func(now time.Duration) { r.node.Seats.EndRaise(now, era) })
+	}
+}
+
 const idsEvery = 10 * time.Second
 
 // followIDs finishes a declaration that its admin has given up. It leaves the admin one round to do so.

@@ -101,7 +101,11 @@ func (c *Client) uncoverNoCopy(ctx context.Context, request *protocol.EraseReque
 
 func (c *Client) deleteRequest(ctx context.Context, q plan.Select) (request protocol.EraseRequest, err error) {
 	read := query.Request(&q)
-	spans, err := c.spansOf(ctx, &read)
+	var spans []keys.Span
+	err = settle.WithListingClosed(c.remote.Operations(ctx), c.remote.Router(), read.Meters, func() (err error) {
+		spans, err = c.spansOf(ctx, &read)
+		return err
+	})
 	if err != nil {
 		return request, NothingDeleted(fmt.Errorf("looking for the meters' feeders: %w", err))
 	}

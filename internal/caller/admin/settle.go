@@ -10,12 +10,18 @@ import (
 	"meterline/internal/caller/settle"
 	"meterline/internal/cluster/setting"
 	"meterline/internal/cluster/turns"
+	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/declared"
 )
 
 // Settle is for nodes, and no part of the public interface. It does a job of a range that the node leads.
 func (c *Client) Settle(ctx context.Context, job *turns.Job) (*turns.Change, error) {
 	return settle.Do(c.remote.Operations(ctx), job)
+}
+
+// RaiseEra is for nodes too, whose ranges need one to open.
+func (c *Client) RaiseEra(ctx context.Context) (whereabouts.Stamp, error) {
+	return settle.RaiseEra(c.remote.Operations(ctx))
 }
 
 // RuleLags is for nodes, and no part of the public interface. It takes the rules of some ranges, and reports whether SpreadIDs is due.

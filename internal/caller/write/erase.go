@@ -59,6 +59,8 @@ type Erase struct {
 	earliest *int64
 	// rule is the latest that a range has answered with.
 	rule turns.Rule
+	// index is the entry that a range last answered with.
+	index whereabouts.Stamp
 	// inOrder is set by StepInOrder.
 	inOrder bool
 	// onsets are those of a yield.
@@ -109,6 +111,9 @@ func (e *Erase) EarliestHorizon() *int64 { return e.earliest }
 
 // LatestRule is for a request with a rule of ids, and returns the latest that a range then held.
 func (e *Erase) LatestRule() turns.Rule { return e.rule }
+
+// Index is for a request to one range, and returns the entry that its leader answered with.
+func (e *Erase) Index() whereabouts.Stamp { return e.index }
 
 func (e *Erase) noteReached(horizon *int64) {
 	if setting := e.request.Retention; horizon == nil {
@@ -210,8 +215,8 @@ func (e *Erase) advance(p *erasePart) error {
 		request.Note, request.Hold = "", firstHold<<min(p.overtaken, 1)
 	}
 	covered := request.Room(p.spans)
-	if request.Spans = p.spans[:covered]; request.Mark != nil {
-		// The spans only pick the ranges. Each takes the whole order, and answers with all its marks.
+	if request.Spans = p.spans[:covered]; request.Mark != nil || request.OfFences() {
+		// The spans only pick the ranges. Each takes a restore's whole order, and answers with all its marks.
 		request.Spans, covered = []keys.Span{keys.Spans(p.spans).Hull()}, len(p.spans)
 	}
 	request.Onsets = e.onsets.ofSpans(request.Spans)
@@ -261,7 +266,7 @@ func (e *Erase) receive(p *erasePart, a eraseAttempt) error {
 	switch fault.Code {
 	case protocol.OK:
 		e.Router.HeardFromLeader(a.route, leader, result.Index)
-		if result.Horizon != nil && (e.earliest == nil || *result.Horizon < *e.earliest) {
+		if e.index = result.Index; result.Horizon != nil && (e.earliest == nil || *result.Horizon < *e.earliest) {
 			e.earliest = result.Horizon
 		}
 		if rule, _ := result.Rule.Get(); rule.Version > e.rule.Version {

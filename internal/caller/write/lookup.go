@@ -46,7 +46,7 @@ func (l *LookUp) begin(parent *route.Env) *LookUp {
 	for _, entry := range l.entries {
 		switch meter := keys.FirstID(entry); {
 		case len(wanted) > 0 && strings.HasPrefix(wanted[len(wanted)-1], meter):
-		case l.tells || l.ids == declared.IDsUnique || entry[len(meter):] == string(emptyID):
+		case l.readsAll() || entry[len(meter):] == string(emptyID):
 			wanted = append(wanted, meter)
 		default: // an id may be on thousands of other feeders, none of which matters
 			wanted = append(wanted, meter+string(emptyID))
@@ -55,6 +55,9 @@ func (l *LookUp) begin(parent *route.Env) *LookUp {
 	l.aside, a.Scan, l.rows, l.joins = a, a.NewEntriesScan(wanted), new(batch.Builder), map[string][]string{}
 	return l
 }
+
+// readsAll is false of one that looks only for the empty feeder's entries.
+func (l *LookUp) readsAll() bool { return l.tells || l.ids == declared.IDsUnique }
 
 // NewSharingLookUp begins one that only tells which of some ascending entries are shared.
 func NewSharingLookUp(parent *route.Env, entries []string, ids declared.IDs, notify bool) *LookUp {

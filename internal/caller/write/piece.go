@@ -101,6 +101,7 @@ type newcomers struct {
 	// onsets has the time from which the others have yielded to such a pair, unless they have yielded all. reachesBack has it ask for all.
 	onsets      onsets
 	reachesBack bool
+	listings    listings
 	// after, if set, is a piece that is to be registered first.
 	after *Piece
 }

@@ -36,7 +36,8 @@ type Registration struct {
 	Notify bool
 	IDs    declared.IDs
 	// entries are those to look up.
-	entries []string
+	entries  []string
+	listings listings
 	// offering comes before the other steps, and leaves them the entries for which gatherers have not done all. It began at BeganAt.
 	offering Stage
 	BeganAt  time.Duration
@@ -68,6 +69,7 @@ func (r *Rounds) Register() {
 			}
 		}
 		for _, p := range g.Pieces {
+			p.listings.add(g.listings)
 			if p.Unregistered, p.Registered = nil, p.AskedAt; r.Proxy != nil {
 				p.Return()
 			}
@@ -96,6 +98,8 @@ func (r *Rounds) Register() {
 		g.Notify, g.IDs = g.Notify || p.notify, JoinsMore(g.IDs, p.ids)
 	}
 	r.Registration, r.tries, g.Listing.OnSaved = g, r.tries+1, g.noteListed
+	// The gatherers of version 6 pass no fence on.
+	g.listings = listings{made: true, unfenced: r.Proxy != nil || format.Require(r.Job.Router, 7) != nil}
 	if g.BeganAt = r.Job.Now; r.Proxy != nil {
 		g.offering = cmp.Or(r.Proxy.OfferEntries(g), g.offering)
 	} else if r.tries == 1 && r.IsPlain() { // a later one is of meters that have moved, whose entries would all come back
@@ -136,6 +140,7 @@ func addEntries(entries *batch.Builder, points batch.Batch, positions []uint32) 
 
 // noteListed keeps the entries of a saved piece whose meters may have others.
 func (g *Registration) noteListed(p *Piece, _ *cluster.Route, result *protocol.WriteResult) {
+	g.NoteFence(result.Listed)
 	var familiar []int
 	if g.Notify || g.IDs != declared.IDsPerFeeder {
 		familiar = FamiliarIn(p, result)
@@ -170,6 +175,7 @@ func (g *Registration) step() (done bool) {
 			return true
 		}
 		g.keepToStride()
+		g.listings.familiar = g.IDs != declared.IDsPerFeeder
 		slices.Sort(g.entries)
 		g.Listing, g.lookUp = nil, g.newLookUp()
 	}
@@ -221,6 +227,9 @@ func (g *Registration) stepLookUp() (done bool) {
 		g.trouble, g.lookUp = gap.Reason, g.newLookUp()
 		g.job.Due(g.job.Now + route.SeatPatience)
 		return false
+	}
+	if l.readsAll() && !slices.ContainsFunc(g.entries, func(entry string) bool { return !l.IsAlone(entry) }) {
+		g.listings.familiar = false // the directory's leader could not tell, or the entry was a repeat
 	}
 	// Where the directory has lost entries, a meter may be anywhere, and its ranges must stop saying otherwise.
 	if len(l.aside.Losses) > 0 && g.Notify {

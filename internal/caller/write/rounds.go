@@ -199,7 +199,7 @@ func (r *Rounds) Send() {
 		a.redirects = a.redirects || redirected
 		next := p.prepare(at, r.Repeatable, r.Kind)
 		next.End, next.Restore, next.Joined, next.SampleWeight = r.reach(p, at), r.restore, r.joinedIn(p), r.sampleWeight
-		next.Onsets = p.onsets.of(next.Joined)
+		next.Onsets, next.Listed = p.onsets.of(next.Joined), p.listings.field(r.Job.Router)
 		if next.Tickets = r.Offers; r.Proxy != nil {
 			next = r.Proxy.Limit(p, next)
 		}
@@ -290,6 +290,7 @@ func (r *Rounds) cut(i int, at route.Place) {
 	}
 	half := Piece{since: p.since, whole: p.whole, proviso: p.proviso, Parting: p.Parting}
 	half.size, half.HeardAt, half.Registered, half.joined, half.onsets = min(p.size, sized), r.Job.Now, p.Registered, p.joined, p.onsets
+	half.listings = p.listings
 	if half.outcome = p.outcome; half.outcome == indexTold { // of the range before it was cut
 		half.outcome = nothingSaved
 	}

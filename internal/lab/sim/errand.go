@@ -15,6 +15,7 @@ import (
 	"meterline/internal/caller/settle"
 	"meterline/internal/caller/write"
 	"meterline/internal/cluster/turns"
+	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/batch"
 )
 
@@ -121,16 +122,9 @@ func (e *errand) Erase(begin func(*caller.Caller, route.Network, time.Duration) 
 func (m *machine) settle() {
 	w, p := m.w, m.process
 	for _, job := range m.node.Seats.TakeJobs() {
-		var c *client
-		if at := slices.IndexFunc(p.settlers, func(c *client) bool { return !c.busy }); at >= 0 {
-			c = p.settlers[at]
-		} else {
-			c = w.newClientOf(m.random)
-			p.settlers = append(p.settlers, c)
-		}
 		var change *turns.Change
 		var err error
-		c.restartIfStranded()
+		c := m.idleSettler()
 		c.detains = func(call *route.Call) bool {
 			return m.process != p || m.paused || w.holdsUpJobs != nil && w.holdsUpJobs(call)
 		}
@@ -144,4 +138,36 @@ func (m *machine) settle() {
 			}
 		})
 	}
+}
+
+// raiseEra does what package server does for the closed ranges that the machine leads.
+func (m *machine) raiseEra() {
+	if !m.node.Seats.BeginRaise() {
+		return
+	}
+	w, p, c := m.w, m.process, m.idleSettler()
+	var era whereabouts.Stamp
+	var err error
+	c.detains = func(*route.Call) bool { return m.process != p || m.paused || w.holdsUpRaises }
+	c.runErrand(time.Minute, func(cluster settle.Cluster) { era, err = settle.RaiseEra(cluster) }, func() {
+		w.logf("%s has raised the era to %d: %v", m, era, err)
+		if err == nil {
+			w.counts["eras raised"]++
+		}
+		if m.process == p {
+			m.after(0, func() { m.node.Seats.EndRaise(m.clock(), era) })
+		}
+	})
+}
+
+func (m *machine) idleSettler() (c *client) {
+	p := m.process
+	if at := slices.IndexFunc(p.settlers, func(c *client) bool { return !c.busy }); at >= 0 {
+		c = p.settlers[at]
+	} else {
+		c = m.w.newClientOf(m.random)
+		p.settlers = append(p.settlers, c)
+	}
+	c.restartIfStranded()
+	return c
 }

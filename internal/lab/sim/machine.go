@@ -296,6 +296,7 @@ func (m *machine) dispatch(packets []node.Packet) {
 		m.timer(w.shape.slowFlush, feed.Run)
 	}
 	m.settle()
+	m.raiseEra()
 	if at := m.node.WakeAt(); at != m.wakeAt || at <= m.clock() {
 		m.wakeAt = at
 		m.after(time.Duration(float64(at-m.clock())/m.clockRate)+time.Microsecond, func() {})

@@ -244,7 +244,8 @@ func (m *machine) serve(x *exchange) {
 			w.counts["copies of earlier windows"]++
 		}
 		m.stream(x, frames, w.shape.slowFlush/4)
-	case protocol.MethodTicket, protocol.MethodDelete, protocol.MethodRetain, protocol.MethodMark, protocol.MethodYield, protocol.MethodJoin:
+	case protocol.MethodTicket, protocol.MethodDelete, protocol.MethodRetain, protocol.MethodMark, protocol.MethodYield, protocol.MethodJoin,
+		protocol.MethodRaiseEra, protocol.MethodCloseListing:
 		m.takeErase(x)
 	default:
 		panic(fmt.Sprint("unexpected call ", x.method))

@@ -73,6 +73,8 @@ type world struct {
 	plainErasures bool
 	// holdsUpJobs, if set, says which calls of payers and surveys are to wait.
 	holdsUpJobs func(*route.Call) bool
+	// holdsUpRaises has the calls that raise the era wait.
+	holdsUpRaises bool
 	// jobHeldAt is when a declarer last did so.
 	jobHeldAt time.Duration
 	errands   []*errand

@@ -47,6 +47,8 @@ func (h *Host) Erase(now time.Duration, request *protocol.EraseRequest, done fun
 	default:
 		if result, settled := s.judgeErase(request); settled {
 			done(result)
+		} else if request.OfFences() {
+			s.takeFenceCall(eraseCall{request, done, now})
 		} else if request.OfTurns() {
 			h.Peers.NoteWork(now)
 			s.takeTurnCall(eraseCall{request, done, now})

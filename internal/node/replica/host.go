@@ -98,6 +98,7 @@ type Host struct {
 	pinHolds hold.Table
 	hurries  []hurry
 	jobs     []turns.Job // have yet to be taken
+	raising  raising
 
 	early  []earlyMessage
 	outbox []Outgoing

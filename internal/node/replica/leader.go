@@ -28,8 +28,9 @@ type leader struct {
 	inherited uint64
 	writeQueue
 	// trail is nil until the first entry of the term is applied.
-	trail    *ordering.Trail
-	erasing  erasing
+	trail   *ordering.Trail
+	erasing erasing
+	fencing
 	deletes  *deletes.Queue
 	turning  turning
 	heldUp   hold.Wait
@@ -110,6 +111,7 @@ func (s *seat) stepDown() {
 		s.abandonErase(&l.erasing)
 		l.deletes.Abandon()
 		s.abandonTurns(&l.turning)
+		l.abandon(s.fault(protocol.NotLeader, "this seat has lost the lead"))
 		s.postponeCampaign()
 	}
 }
@@ -144,6 +146,7 @@ func (s *seat) tickLeader() {
 	}
 	s.yieldIfUnfit()
 	s.logVersion(s.host.version)
+	s.advanceFences()
 	s.continueMove()
 	s.recordAddresses()
 	s.raiseFloor()
@@ -357,6 +360,7 @@ func (s *seat) proposeCommand(command *rangestate.Command) bool {
 }
 
 func (s *seat) proposalApplied(command *rangestate.Command, effect *rangestate.Effect) {
+	s.fencesApplied(command)
 	switch {
 	case command.Change == nil:
 		s.writesApplied(command.Proposal, effect.Verdicts)

@@ -42,6 +42,9 @@ type Write struct {
 	Entries, Readings bool
 	// Exchanges says that it has some: under their meters, or with Readings beside those.
 	Exchanges bool
+	// Listing is a protocol.WritePiece's Listed. Vouched says that the piece brings a meter on its sender's word.
+	Listing format.Field[format.V7, protocol.Listing]
+	Vouched bool
 	// Deadline is when the client gives up. After it, the piece is not proposed.
 	Deadline time.Duration
 	// Nodes is how many nodes the client's write is waiting on, or zero.
@@ -150,6 +153,7 @@ func (s *seat) screen(w *Write) (protocol.WriteResult, bool) {
 		w.Checked = min(cmp.Or(w.Checked, stored), stored)
 	}
 	s.passDeletes(w)
+	s.carryListed(w)
 	// What is applied is committed, so any seat can give these verdicts.
 	// A new leader may not have applied a restore's last step, so only the log fences one.
 	owes := s.debtsOfRepeat(w) != nil
@@ -268,6 +272,9 @@ func (s *seat) result(w *Write, verdict rangestate.Verdict) protocol.WriteResult
 		} else {
 			result.Horizon = s.horizonFor(w, verdict)
 		}
+		if w.Entries {
+			result.Listed = s.listingFence()
+		}
 		// A client that only ever reached the leader would know no live seat when that fails.
 		if w.Generation < s.state.Descriptor.Generation() {
 			result.Fault.Routes = []cluster.Route{s.route()}
@@ -306,6 +313,8 @@ func (s *seat) proposeWrites() {
 		for _, w := range entry {
 			if bytes += w.Weight; w.logged() {
 				command.Writes = append(command.Writes, w.forLog())
+			} else {
+				_ = command.ShutsOut.Set(s.state, true) // a range that has yet to log version 7 closes when it does
 			}
 		}
 		if s.raft.Propose(command.Encode()) != nil {

@@ -58,7 +58,8 @@ func (r Right) MayCall(method uint8) error {
 			return errors.New("this needs the admin right, and the token is a gateway's")
 		}
 		return r.check(Admin)
-	case protocol.MethodTicket, protocol.MethodDelete, protocol.MethodRetain, protocol.MethodPurge, protocol.MethodBackup, protocol.MethodRestore, protocol.MethodMark, protocol.MethodJoin:
+	case protocol.MethodTicket, protocol.MethodDelete, protocol.MethodRetain, protocol.MethodPurge, protocol.MethodBackup, protocol.MethodRestore, protocol.MethodMark, protocol.MethodJoin,
+		protocol.MethodCloseListing:
 		return r.check(Admin)
 	}
 	return r.check(Peer)

@@ -68,6 +68,10 @@ type EraseRequest struct {
 	Watched format.Field[format.V5, Ticket]
 	// Onsets may go with Yield, and has a time for each span. Their pairs keep the turn for earlier ones.
 	Onsets format.Field[format.V6, turns.Onsets]
+	// RaisesEra is set for MethodRaiseEra, whose span leads it to the first range. The result's Index is the era.
+	RaisesEra format.Field[format.V7, Flag]
+	// ClosesListing is set for MethodCloseListing, whose spans pick ranges of the directory.
+	ClosesListing format.Field[format.V7, Flag]
 }
 
 // Flag is the value of a format.Field that need only be set.
@@ -109,6 +113,9 @@ func (r *EraseRequest) NameBytes() (bytes int) {
 // OfTurns reports whether the request changes nothing but the range's record of turns.
 func (r *EraseRequest) OfTurns() bool { return r.Yield != nil || r.Rule != nil || r.Resurvey }
 
+// OfFences reports whether it changes nothing but the era, or the directory's fence.
+func (r *EraseRequest) OfFences() bool { return !r.RaisesEra.IsZero() || !r.ClosesListing.IsZero() }
+
 // Ticket names a leader's watch for writes to a selection.
 type Ticket uint64
 
@@ -116,7 +123,9 @@ type Ticket uint64
 const MaxHold = time.Second
 
 // Deletes reports whether the request is a delete, or asks for a ticket for one.
-func (r *EraseRequest) Deletes() bool { return r.Retention == nil && r.Mark == nil && !r.OfTurns() }
+func (r *EraseRequest) Deletes() bool {
+	return r.Retention == nil && r.Mark == nil && !r.OfTurns() && !r.OfFences()
+}
 
 // Selection returns what the request selects in one of its spans. A channel's exchanges go with it.
 func (r *EraseRequest) Selection(span keys.Span) keys.Selection {
@@ -134,6 +143,10 @@ func (r *EraseRequest) Method() Method {
 		return MethodYield
 	case r.OfTurns():
 		return MethodJoin
+	case !r.RaisesEra.IsZero():
+		return MethodRaiseEra
+	case !r.ClosesListing.IsZero():
+		return MethodCloseListing
 	case r.Ticket == 0:
 		return MethodTicket
 	}

@@ -16,39 +16,41 @@ type Method = uint8
 
 // The calls, with their requests and replies.
 const (
-	MethodHello    Method = iota + 1 // nothing: HelloReply
-	MethodLocate                     // LocateRequest: LocateReply
-	MethodWrite                      // WriteRequest: WriteReply
-	MethodScan                       // ScanRequest: ScanFrame, ...
-	MethodCopy                       // CopyRequest: ScanFrame, ...
-	MethodStatus                     // nothing: StatusReply
-	MethodInit                       // InitRequest: Fault
-	MethodLeave                      // LeaveRequest: LeaveReply
-	MethodForget                     // ForgetRequest: Fault
-	MethodInspect                    // InspectRequest: InspectReply
-	MethodRoster                     // RosterRequest: RosterReply
-	MethodResent                     // ResentRequest: Fault
-	MethodHolders                    // HoldersRequest: HoldersReply
-	MethodFollow                     // FollowRequest: FollowReply
-	MethodLookUp                     // ScanRequest for digest.Entries, which the write right allows: ScanFrame, ...
-	MethodDelete                     // EraseRequest: WriteResult
-	MethodRetain                     // EraseRequest: WriteResult
-	MethodPurge                      // nothing: PurgeReply
-	MethodBackup                     // backup.Task: backup.Moving or Waiting, ..., an outcome
-	MethodRestore                    // the same
-	MethodMark                       // EraseRequest: WriteResult
-	MethodTicket                     // EraseRequest: WriteResult
-	MethodYield                      // EraseRequest: WriteResult
-	MethodJoin                       // the same
-	MethodAside                      // AsideRequest: AsideReply
-	MethodScrap                      // ScrapRequest: ScrapReply
-	MethodWave                       // GatherRequest that begins a write, and asks for a ticket: GatherReply
-	MethodGather                     // any later GatherRequest: GatherReply
-	MethodUpgrade                    // UpgradeRequest: Fault
-	MethodParcel                     // Parcel: ParcelReply, ...
-	MethodPin                        // PinRequest: PinReply. Since version 6.
-	MethodShutdown                   // ShutdownRequest: ShutdownReply. Since version 6.
-	MethodTags                       // nothing: TagsReply. Since version 6.
+	MethodHello        Method = iota + 1 // nothing: HelloReply
+	MethodLocate                         // LocateRequest: LocateReply
+	MethodWrite                          // WriteRequest: WriteReply
+	MethodScan                           // ScanRequest: ScanFrame, ...
+	MethodCopy                           // CopyRequest: ScanFrame, ...
+	MethodStatus                         // nothing: StatusReply
+	MethodInit                           // InitRequest: Fault
+	MethodLeave                          // LeaveRequest: LeaveReply
+	MethodForget                         // ForgetRequest: Fault
+	MethodInspect                        // InspectRequest: InspectReply
+	MethodRoster                         // RosterRequest: RosterReply
+	MethodResent                         // ResentRequest: Fault
+	MethodHolders                        // HoldersRequest: HoldersReply
+	MethodFollow                         // FollowRequest: FollowReply
+	MethodLookUp                         // ScanRequest for digest.Entries, which the write right allows: ScanFrame, ...
+	MethodDelete                         // EraseRequest: WriteResult
+	MethodRetain                         // EraseRequest: WriteResult
+	MethodPurge                          // nothing: PurgeReply
+	MethodBackup                         // backup.Task: backup.Moving or Waiting, ..., an outcome
+	MethodRestore                        // the same
+	MethodMark                           // EraseRequest: WriteResult
+	MethodTicket                         // EraseRequest: WriteResult
+	MethodYield                          // EraseRequest: WriteResult
+	MethodJoin                           // the same
+	MethodAside                          // AsideRequest: AsideReply
+	MethodScrap                          // ScrapRequest: ScrapReply
+	MethodWave                           // GatherRequest that begins a write, and asks for a ticket: GatherReply
+	MethodGather                         // any later GatherRequest: GatherReply
+	MethodUpgrade                        // UpgradeRequest: Fault
+	MethodParcel                         // Parcel: ParcelReply, ...
+	MethodPin                            // PinRequest: PinReply. Since version 6.
+	MethodShutdown                       // ShutdownRequest: ShutdownReply. Since version 6.
+	MethodTags                           // nothing: TagsReply. Since version 6.
+	MethodRaiseEra                       // EraseRequest: WriteResult. Since version 7.
+	MethodCloseListing                   // the same
 )
 
 // Code says how a request ended. For a write, every code but OK and Unknown

@@ -209,7 +209,7 @@ func (c *Cluster) Handle(addr string, method protocol.Method, request []byte) []
 		return [][]byte{Encode(c.write(addr, Decode[protocol.WriteRequest](request)))}
 	case protocol.MethodPin:
 		return [][]byte{Encode(c.pin(addr, Decode[protocol.PinRequest](request)))}
-	case protocol.MethodYield, protocol.MethodJoin: // the model's ranges take no turns
+	case protocol.MethodYield, protocol.MethodJoin, protocol.MethodCloseListing: // the model's ranges take no turns, and have no fences
 		return [][]byte{Encode(&protocol.WriteResult{})}
 	case protocol.MethodScan, protocol.MethodLookUp:
 		scan := Decode[protocol.ScanRequest](request)
