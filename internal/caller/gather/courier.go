@@ -158,7 +158,7 @@ func (g *Gatherer) waitOf(now time.Duration, road *road, item *protocol.ParcelIt
 		return g.sender.Until(beat/4, 0)
 	case road.later.Add(now, beat, 1) <= loneTrips:
 		return 0
-	case len(item.Request.Batch) == 0 && !item.Begun: // tickets run short in an overload, which must cost no more trips
+	case !item.Request.Era.IsZero(), len(item.Request.Batch) == 0 && !item.Begun: // trouble must cost no more trips
 		return g.sender.Until(beat, beat/4)
 	}
 	return g.sender.Until(beat/2, beat/4)

@@ -3,14 +3,13 @@ package gather
 import (
 	"time"
 
+	"meterline/internal/base/format"
 	"meterline/internal/caller/write"
+	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
-
-// maxEntryOffers bounds how often a share of entries is offered, but for refusals for load.
-const maxEntryOffers = 5
 
 // Entries is the stage of a registration that offers its entries to the gatherers of the directory's spans.
 // An entry may be saved late or twice, so it is never in doubt.
@@ -74,6 +73,7 @@ func (o *entryOffers) send(sh *Share) {
 	}
 	request := o.NewRequest(sh)
 	request.Span, request.IDs, request.Notify = sh.Span.Intersect(keys.DirectorySpace), o.registration.IDs, o.registration.Notify
+	_ = request.Era.Set(o.Router, 0) // before version 7 there are no fences to tell of
 	if o.Load(request, sh, protocol.Again) {
 		o.offers[sh.Number]++
 		o.Ask(sh, request, false)
@@ -90,14 +90,13 @@ func (o *entryOffers) Take(sh *Share, reply *protocol.GatherReply, path Path) {
 	default:
 		o.TakeRefusal(sh, reply.Fault)
 	}
-	sh.Ended = sh.Ended || o.offers[sh.Number] >= maxEntryOffers && reply.Fault.Code != protocol.Overloaded
+	sh.Ended = sh.Ended || o.offers[sh.Number] >= maxOffers && reply.Fault.Code != protocol.Overloaded
 }
 
 func (o *entryOffers) takeOutcome(sh *Share, reply *protocol.GatherReply) {
 	var saved, alone []string
 	for i := range o.Judge(sh, protocol.Again, reply) {
 		switch {
-		case o.heard == nil:
 		case o.Fates[i] == protocol.Saved:
 			saved = append(saved, o.Rounds.Points.Key(i).Series)
 		case o.Fates[i] == protocol.Alone:
@@ -105,11 +104,22 @@ func (o *entryOffers) takeOutcome(sh *Share, reply *protocol.GatherReply) {
 		}
 	}
 	if sh.Ended = !o.Has(sh, protocol.Again); len(saved) > 0 {
+		o.registration.NoteFence(o.fenceOf(reply))
+	}
+	if len(saved) > 0 && o.heard != nil {
 		o.heard(saved, protocol.Saved, reply)
 	}
-	if len(alone) > 0 {
+	if len(alone) > 0 && o.heard != nil {
 		o.heard(alone, protocol.Alone, reply)
 	}
+}
+
+// fenceOf returns the directory's fence as a reply's entries met it, if it tells that.
+func (o *entryOffers) fenceOf(reply *protocol.GatherReply) (fence format.Field[format.V7, protocol.Fence]) {
+	if era, told := reply.Listed.Get(); told {
+		_ = fence.Set(o.Router, protocol.Fence{Era: whereabouts.Stamp(era)}) // with none, a piece closes its range
+	}
+	return fence
 }
 
 // AwaitsOutcome implements Stage.

@@ -96,6 +96,11 @@ func (p *parcel) isSilent(e *route.Env, life time.Duration) bool {
 	if p.call.AnsweredAt == 0 {
 		life = firstFrameBy(pace)
 	}
+	// Hellos would come thickest just when a node is behind. Its frames, of any parcel, show as well that it lives.
+	if pace == protocol.MaxWavePace && !p.items[0].Request.Era.IsZero() {
+		sentAt, _ := e.Router.Progress(p.call)
+		return e.Due(max(p.call.Started, e.Router.AliveAt(p.call))+patience+pace) || sentAt != 0 && e.Due(sentAt+life+patience)
+	}
 	if pace == protocol.MaxWavePace && !e.Due(max(p.call.Started, p.heardAt)+frameGap(pace)+frameLag) {
 		return false
 	}
@@ -160,4 +165,6 @@ func DoubtAll() *protocol.GatherReply {
 }
 
 // offersReadings reports whether a request that goes unanswered leaves points in doubt.
-func offersReadings(request *protocol.GatherRequest) bool { return request.Ticket.Gatherer != 0 }
+func offersReadings(request *protocol.GatherRequest) bool {
+	return request.Ticket.Gatherer != 0 || !request.Era.IsZero() && len(request.Batch) > 0 && !keys.DirectorySpace.Covers(request.Span)
+}

@@ -1,16 +1,19 @@
 // Package gather saves scattered writes together, so that a range gets one entry for the points of many.
 //
-// A Sender offers a write's points to a node for each span of keys. That node's Gatherer puts them in a Wave.
+// A Sender offers a write's points to a node for each span of keys. That node's Gatherer relays them to their ranges, as adds.
 // In a large cluster the offers go by way of a courier, which is a Gatherer too.
 package gather
 
 import (
 	"cmp"
+	"sync/atomic"
 	"time"
 
+	"meterline/internal/base/format"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/write"
 	"meterline/internal/cluster/presplit"
+	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/batch"
 	"meterline/internal/wire/protocol"
 )
@@ -22,8 +25,11 @@ type Sender struct {
 	scattered int
 	plans     plans
 	former    FormerSender
+	permits   permits
 	throttle  throttle
 	patience  patience
+	// era is the newest that a gatherer has told of.
+	era atomic.Uint64
 	// consignments.mu may be held while the router is used.
 	consignments consignments
 }
@@ -42,7 +48,24 @@ func (c *Sender) Offer(r *write.Rounds, timeout time.Duration) write.Stage {
 	if ranges, unplaced := c.width(r.Points, enough); ranges+unplaced < enough && r.Points.Len() < presplit.LeastPoints {
 		return nil
 	}
-	return &scatter{Job: r.Job, sender: c, rounds: r, timeout: timeout, undecided: true, begin: c.former.Scatter}
+	return &scatter{Job: r.Job, sender: c, rounds: r, timeout: timeout, undecided: true, begin: c.begin}
+}
+
+// begin chooses a write's way once it has a plan, and so has heard the cluster's version. It keeps to that way if the upgrade then finishes.
+func (c *Sender) begin(d *Dispatch) write.Stage {
+	if format.Require(c.router, format.V7{}.Version()) != nil {
+		return c.former.Scatter(d)
+	}
+	return newOffers(d)
+}
+
+func (c *Sender) newestEra() whereabouts.Stamp { return whereabouts.Stamp(c.era.Load()) }
+
+func (c *Sender) hearEra(reply *protocol.GatherReply) {
+	heard, _ := reply.Era.Get()
+	for known := c.era.Load(); known < uint64(heard) && !c.era.CompareAndSwap(known, uint64(heard)); {
+		known = c.era.Load()
+	}
 }
 
 // OfferEntries implements Gathering. A district's new meters may have ids from all over the directory. In a large cluster,

@@ -2,12 +2,14 @@ package settle
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"iter"
 	"maps"
 	"slices"
 
 	"meterline/internal/caller/write"
+	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
@@ -43,6 +45,8 @@ type Placement struct {
 	Points *batch.Builder
 	// Withdrawn are those that the write has not saved, and that are to be placed again.
 	Withdrawn batch.Builder
+	// Doubt, unless zero, is the least write.Check.Doubt of any of those.
+	Doubt whereabouts.Stamp
 
 	finder Finder
 	loners *Loners
@@ -197,6 +201,9 @@ func (p *Placement) holdersFor(checks []write.Check) (map[Reading][]string, erro
 }
 
 func (p *Placement) withdraw(check write.Check) {
+	if check.Doubt != 0 {
+		p.Doubt = min(cmp.Or(p.Doubt, check.Doubt), check.Doubt)
+	}
 	i := check.From
 	for feeder, r := range readingsIn(check.Points, check.From, check.To) {
 		_, _, value := check.Points.Point(i)

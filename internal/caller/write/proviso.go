@@ -39,6 +39,8 @@ type Check struct {
 	Unnamed bool
 	// Joined are the ascending pairs of its points whose meters have been on joined feeders.
 	Joined []string
+	// Doubt is as in a Part. If such points are withdrawn a gatherer may still have saved them, and their next write must be InDoubtSince.
+	Doubt whereabouts.Stamp
 
 	piece  *Piece
 	allows proviso
@@ -67,7 +69,7 @@ func (w *Write) TakeChecks() (due []Check) {
 			allows.upTo = max(allows.upTo, p.proviso.upTo)
 		}
 		tooLarge := p.proviso.starved() && p.To-p.From > pointsPerCheck
-		due, points = append(due, Check{r.Points, p.From, p.To, tooLarge, r.unnamed(p), r.joinedIn(p), p, allows}), points+p.To-p.From
+		due, points = append(due, Check{r.Points, p.From, p.To, tooLarge, r.unnamed(p), r.joinedIn(p), r.doubt, p, allows}), points+p.To-p.From
 	}
 	return due
 }

@@ -61,6 +61,9 @@ type Rounds struct {
 	unchecked   []*Piece
 	needsChecks bool
 	smallPieces bool
+	// doubt is that of the Part whose points these are, and parts are those that come after it.
+	doubt whereabouts.Stamp
+	parts []Part
 	// blind is set by AsBlind.
 	blind bool
 	// onlyAsks means that nothing is saved. rules are then what the leaders have said of the ids.
@@ -113,7 +116,7 @@ func (r *Rounds) SetPoints(points *batch.Builder) {
 func (r *Rounds) Complete() bool { return len(r.Pieces) == 0 && len(r.Later) == 0 }
 
 func (r *Rounds) maybeSaved() bool {
-	return r.Saved || slices.ContainsFunc(r.Pieces, (*Piece).MaybeSaved)
+	return r.Saved || r.doubt != 0 || slices.ContainsFunc(r.Pieces, (*Piece).MaybeSaved)
 }
 
 // Fail notes an error that trying again cannot mend, unless that is nil.
@@ -202,6 +205,9 @@ func (r *Rounds) Send() {
 		next.Onsets, next.Listed = p.onsets.of(next.Joined), p.listings.field(r.Job.Router)
 		if next.Tickets = r.Offers; r.Proxy != nil {
 			next = r.Proxy.Limit(p, next)
+		}
+		if r.Fail(r.asAdds(&next)); r.doubt != 0 && next.Adds.IsZero() {
+			return
 		}
 		if next.Asks = r.onlyAsks || !r.Repeatable && p.AsksFirst(&r.Job.Env, at); next.Asks {
 			next.Batch = nil
@@ -487,6 +493,8 @@ func (r *Rounds) takeResult(p *Piece, addr string, rt *cluster.Route, result *pr
 		}
 	case protocol.Undecided:
 		r.Fail(fmt.Errorf("%w: %s", route.ErrUnavailable, route.FaultText(fault)))
+	case protocol.Differs, protocol.OldEra:
+		r.Fail(refusalInDoubt(fault))
 	case protocol.Invalid:
 		r.Fail(fmt.Errorf("%w: %s", route.ErrInvalid, route.FaultText(fault)))
 	case protocol.Restoring, protocol.Fenced:

@@ -78,11 +78,7 @@ func (w *Write) Step(now time.Duration) {
 	}
 	if maySend := !late && w.stopped == nil; admitted && w.twins.step(maySend) && w.stepScatter(maySend) {
 		deadline := w.Deadline
-		if w.twins.layers > 0 {
-			w.layers.step(&w.rounds, maySend)
-		} else {
-			w.rounds.Step(maySend)
-		}
+		w.stepParts(maySend)
 		if w.end += w.Deadline - deadline; w.rounds.Complete() {
 			w.twins.confirm()
 		}
@@ -129,17 +125,17 @@ func (w *Write) Close(cause error) {
 		return
 	}
 	w.done, cause = true, cmp.Or(cause, errors.New("abandoned"))
+	outcome := route.ErrRefused
+	if w.rounds.maybeSaved() || w.scatter.MaybeSaved() {
+		outcome = route.ErrUnknown
+	}
 	if w.Leave(); !w.Admitted {
-		if w.err = fmt.Errorf("%w: %w", route.ErrRefused, cause); w.begun {
+		if w.err = fmt.Errorf("%w: %w", outcome, cause); w.begun {
 			w.err = fmt.Errorf("%w: the cluster is behind with this client's earlier writes", w.err)
 		}
 		return
 	}
 	if !w.twins.complete() {
-		outcome := route.ErrRefused
-		if w.rounds.maybeSaved() || w.scatter.MaybeSaved() {
-			outcome = route.ErrUnknown
-		}
 		w.err = fmt.Errorf("%w: %w", outcome, w.explain(cause))
 	} else if expired := w.rounds.expired; expired != nil {
 		w.err = expired

@@ -15,6 +15,7 @@ import (
 	"meterline/internal/caller/settle"
 	"meterline/internal/caller/write"
 	"meterline/internal/cluster/turns"
+	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/node/replica"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
@@ -178,6 +179,7 @@ func (j *joiners) write(c *client, points []point, then func(error)) {
 	builder, sent := j.book.begin(points)
 	var err error
 	c.runErrand(cmp.Or(c.errandLimit, time.Minute), func(cluster settle.Cluster) {
+		var doubt whereabouts.Stamp
 		for round := 0; err == nil && builder.Len() > 0; round++ {
 			var p *settle.Placement
 			if p, err = settle.Place(builder, &settle.LookUp{Cluster: cluster}, &j.loners); err != nil {
@@ -185,11 +187,12 @@ func (j *joiners) write(c *client, points []point, then func(error)) {
 				return
 			}
 			err = cluster.Write(p.Points, func(op *write.Write) {
+				op.InDoubtSince(doubt)
 				if p.Prepare(op, false); c.leastStride > 0 {
 					op.WhileItProgresses(c.leastStride, func() time.Duration { return cmp.Or(c.timeout, writeTimeout) })
 				}
 			}, p.Check)
-			builder, sent.refused = &p.Withdrawn, round == 0 && errors.Is(err, route.ErrRefused)
+			builder, doubt, sent.refused = &p.Withdrawn, p.Doubt, round == 0 && errors.Is(err, route.ErrRefused)
 		}
 	}, func() {
 		j.w.logf("a joiner wrote %v from %v: %v", points, sent.first, err)
