@@ -41,6 +41,7 @@ var variants = []struct {
 }{
 	{"gather", GatheringSeeds, "have nearly every write gathered, on up to 16 machines; adds 2^32 to the seed"},
 	{"carry", CourierSeeds, "the same, by way of couriers; adds 2^32 + 2^31"},
+	{"tickets", GatheringSeeds | TicketSeeds, "as --gather or --carry, in a cluster that stays at version 6; adds 2^28 too"},
 	{"reserves", ReserveSeeds, "give the logs reserves, and fill disks more often; adds 2^30"},
 	{"wide", WideSeeds, "have many writes go straight to eight leaders or more; adds 2^29"},
 }

@@ -12,7 +12,7 @@ import (
 
 // A rival corrects the key just before each wave reaches the leader.
 func TestAContendedKeyGoesRoundOnlyTwoWaves(t *testing.T) {
-	tellShaped(t, rememberAll, func(w *world) {
+	byTickets.tell(t, rememberAll, func(w *world) {
 		rival := w.newClient()
 		w.beginGathering()
 		sender, points, waves := w.newClient(), w.spread(), 0

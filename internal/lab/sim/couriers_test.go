@@ -19,13 +19,17 @@ import (
 	"meterline/internal/wire/protocol"
 )
 
-func TestCourierSeeds(t *testing.T) {
+func TestCourierSeeds(t *testing.T) { runCourierSeeds(t, CourierSeeds) }
+
+func TestCourierSeedsWithTickets(t *testing.T) { runCourierSeeds(t, CourierSeeds+TicketSeeds) }
+
+func runCourierSeeds(t *testing.T, bits uint64) {
 	for flag, run := range map[string]func(uint64, io.Writer) (Counts, error){"": Run, " --erase": RunErasing, " --join": RunJoining} {
 		t.Run("--carry"+flag, func(t *testing.T) {
 			t.Parallel()
 			const seeds = 10
 			carried, saved := 0, 0
-			for seed := uint64(CourierSeeds + 1); seed <= CourierSeeds+seeds; seed++ {
+			for seed := bits + 1; seed <= bits+seeds; seed++ {
 				counts, err := run(seed, nil)
 				if carried, saved = carried+counts["requests carried"], saved+counts["offers saved"]; err != nil {
 					t.Errorf("%v\nreplay: %s%s", err, ReplayCommand(seed, false), flag)
@@ -40,27 +44,27 @@ func TestCourierSeeds(t *testing.T) {
 
 var courierBugs = []plantedBug{
 	{
-		name: "make a trip for each request", file: "caller/gather/courier.go", old: "t.closed = t.parcel.isFull();",
-		new: "t.closed = BUG || t.parcel.isFull();", story: "TestWritesThatShareACourierShareItsCalls",
+		name: "make a trip for each request", file: "caller/gather/courier.go", old: "t.Closed = t.parcel.isFull();",
+		new: "t.Closed = BUG || t.parcel.isFull();", story: "TestWritesThatShareACourierShareItsCalls",
 	},
 	{
-		name: "take both copies of a repeated offer", file: "caller/gather/gatherer.go", old: "case earlier != nil:",
+		name: "take both copies of a repeated offer", file: "caller/gather/tickets/gatherer.go", old: "case earlier != nil:",
 		new: "case !BUG && earlier != nil:", story: "TestAnOfferThatIsRepeatedByAnotherCourierTakesEffectOnce",
 	},
 	{
-		name: "take a repeat's refusal for the first offer's", file: "caller/gather/consign.go", old: "if sh.repeats && reply.Fault.Code",
-		new: "if !BUG && sh.repeats && reply.Fault.Code", story: "TestAnOfferThatIsRepeatedByAnotherCourierTakesEffectOnce",
+		name: "take a repeat's refusal for the first offer's", file: "caller/gather/tickets/scatter.go", old: "; sh.repeats && reply.Fault.Code",
+		new: "; !BUG && sh.repeats && reply.Fault.Code", story: "TestAnOfferThatIsRepeatedByAnotherCourierTakesEffectOnce",
 	},
 	{
-		name: "answer no item of a parcel before all", file: "caller/gather/answers.go", old: "!a.closed && a.Due(a.leaveAt)",
-		new: "!BUG && !a.closed && a.Due(a.leaveAt)", story: "TestStuckWritesHoldUpNoOtherOfTheirCourierOrClient",
+		name: "answer no item of a parcel before all", file: "caller/gather/answers.go", old: "!a.Closed && a.Due(a.LeaveAt)",
+		new: "!BUG && !a.Closed && a.Due(a.LeaveAt)", story: "TestStuckWritesHoldUpNoOtherOfTheirCourierOrClient",
 	},
 	{
 		name: "wait for a lost parcel as for a slow wave", file: "caller/gather/parcel.go", old: "if p.call.AnsweredAt == 0 {",
 		new: "if !BUG && p.call.AnsweredAt == 0 {", story: "TestATripThatIsLostOnItsWayFailsNoWrite",
 	},
 	{
-		name: "throttle for a stuck range", file: "caller/gather/consign.go", old: "{ return sh.strained }",
+		name: "throttle for a stuck range", file: "caller/gather/tickets/scatter.go", old: "{ return sh.strained }",
 		new: "{ return BUG || sh.strained }", story: "TestStuckWritesHoldUpNoOtherOfTheirCourierOrClient",
 	},
 	{
@@ -72,11 +76,11 @@ var courierBugs = []plantedBug{
 		new: "if !BUG {\np.HeardAt = r.Job.Now\n}", story: "TestACarriedWaveWaitsForAnElection",
 	},
 	{
-		name: "keep the carried points of a range that is out of reach", file: "caller/gather/wave.go", old: "return w.carried && (",
+		name: "keep the carried points of a range that is out of reach", file: "caller/gather/tickets/wave.go", old: "return w.carried && (",
 		new: "return BUG || w.carried && (", story: "TestACarriedWaveThatReachesNoSeatFailsNoWrite",
 	},
 	{
-		name: "give a new gatherer no time to connect", file: "caller/gather/gatherer.go", old: "at.warmAt = now + warmUp",
+		name: "give a new gatherer no time to connect", file: "caller/gather/tickets/gatherer.go", old: "at.warmAt = now + warmUp",
 		new: "if !BUG {\nat.warmAt = now + warmUp\n}", story: "TestANewGathererHasTimeToConnect",
 	},
 	{
@@ -84,30 +88,21 @@ var courierBugs = []plantedBug{
 		new: "if !BUG && c.ForMany {", story: "TestNoDoorRefusesACarriedWave",
 	},
 	{
-		name: "have senders recall what their gatherer could", file: "caller/gather/recall.go", old: "!reply.Reaches && points",
+		name: "have senders recall what their gatherer could", file: "caller/gather/tickets/recall.go", old: "!reply.Reaches && points",
 		new: "(BUG || !reply.Reaches) && points", story: "TestAGathererThatReachesARangeRecallsForItsSenders",
 	},
 	{
-		name: "have each sender recall for itself", file: "caller/gather/recall.go", old: "if !sh.hasCourier() ||",
-		new: "if BUG || !sh.hasCourier() ||", story: "TestAGatherersSuccessorSettlesEachOfItsOffers",
+		name: "have each sender recall for itself", file: "caller/gather/tickets/recall.go", old: "if !sh.HasCourier() ||",
+		new: "if BUG || !sh.HasCourier() ||", story: "TestAGatherersSuccessorSettlesEachOfItsOffers",
 	},
 	{
-		name: "save again what a failed gatherer has saved", file: "caller/gather/recall.go", old: "case status == receipts.Recalled:",
+		name: "save again what a failed gatherer has saved", file: "caller/gather/tickets/recall.go", old: "case status == receipts.Recalled:",
 		new: "case BUG || status == receipts.Recalled:", story: "TestAGatherersSuccessorSettlesEachOfItsOffers",
 	},
 	{
 		name: "give a ticket the receipt of its neighbour", file: "cluster/receipts/receipts.go", old: "case page.Saved&word.Bits != 0:",
 		new: "case page.Saved&word.Bits != 0 || BUG && page.Saved != 0 && page.Recalled != 0:", story: "TestAGatherersSuccessorSettlesEachOfItsOffers",
 	},
-}
-
-// tellCarried begins a story with the plan of a large cluster, and a gatherer that has warmed up.
-func tellCarried(t *testing.T, couriers int, story func(*world)) {
-	t.Helper()
-	script(t, func(w *world) {
-		w.beginCarrying(couriers)
-		story(w)
-	})
 }
 
 func (w *world) beginCarrying(couriers int) {
@@ -133,7 +128,7 @@ func (w *world) forbidSenders(x *exchange) {
 }
 
 func TestWritesThatShareACourierShareItsCalls(t *testing.T) {
-	tellCarried(t, 1, func(w *world) {
+	bothPaths.carried(t, 1, func(w *world) {
 		const writes = 30
 		trips, saved := 0, 0
 		w.weather.intercept = func(_ *machine, x *exchange) bool {
@@ -158,7 +153,7 @@ func TestACourierThatFailsIsPassedOver(t *testing.T) {
 	for name, strike := range map[string]func(*machine){"killed": func(m *machine) { m.stop(true) }, "paused": func(m *machine) { m.paused = true }} {
 		for _, offered := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, " with an offer: ", offered), func(t *testing.T) {
-				tellCarried(t, 3, func(w *world) {
+				bothPaths.carried(t, 3, func(w *world) {
 					w.weather.intercept = func(to *machine, x *exchange) bool {
 						if x.method == protocol.MethodParcel && carriesPoints(x.method, x.request) == offered {
 							w.weather.intercept = nil
@@ -178,7 +173,7 @@ func TestACourierThatFailsIsPassedOver(t *testing.T) {
 
 // Its gatherer still answers Hellos.
 func TestATripThatIsLostOnItsWayFailsNoWrite(t *testing.T) {
-	tellCarried(t, 1, func(w *world) {
+	bothPaths.carried(t, 1, func(w *world) {
 		w.weather.intercept = func(_ *machine, x *exchange) bool { return isTrip(x) && carriesPoints(x.method, x.request) }
 		w.complain(w.write(w.newClient(), w.spread()))
 		w.complain(w.read())
@@ -188,7 +183,7 @@ func TestATripThatIsLostOnItsWayFailsNoWrite(t *testing.T) {
 func TestAnOfferThatIsRepeatedByAnotherCourierTakesEffectOnce(t *testing.T) {
 	for name, wait := range map[string]time.Duration{"at once": 0, "when its gatherer has forgotten it": 6 * time.Second} {
 		t.Run(name, func(t *testing.T) {
-			tellCarried(t, 3, func(w *world) {
+			bothPaths.carried(t, 3, func(w *world) {
 				var offer *exchange
 				points, c, answered := w.spread(), w.newClient(), false
 				c.timeout, c.carry = time.Minute, func(addr string, x *exchange) {
@@ -217,7 +212,7 @@ func TestAnOfferThatIsRepeatedByAnotherCourierTakesEffectOnce(t *testing.T) {
 
 // One was saved and has since been corrected, and the other never arrived. They are recalled by one piece.
 func TestAGatherersSuccessorSettlesEachOfItsOffers(t *testing.T) {
-	tellCarried(t, 1, func(w *world) {
+	byTickets.carried(t, 1, func(w *world) {
 		var trips []*exchange
 		answered, recalls, ended := false, 0, 0
 		w.weather.intercept = func(_ *machine, x *exchange) bool {
@@ -258,7 +253,7 @@ func TestAGatherersSuccessorSettlesEachOfItsOffers(t *testing.T) {
 
 // Its first attempt is never answered, and its second finds a new meter.
 func TestAGathererThatReachesARangeRecallsForItsSenders(t *testing.T) {
-	tellCarried(t, 1, func(w *world) {
+	byTickets.carried(t, 1, func(w *world) {
 		broken := false
 		w.weather.intercept = func(_ *machine, x *exchange) bool {
 			if w.forbidSenders(x); broken || x.method != protocol.MethodWrite {
@@ -276,7 +271,7 @@ func TestAGathererThatReachesARangeRecallsForItsSenders(t *testing.T) {
 }
 
 func TestStuckWritesHoldUpNoOtherOfTheirCourierOrClient(t *testing.T) {
-	tellCarried(t, 1, func(w *world) {
+	bothPaths.carried(t, 1, func(w *world) {
 		directory := w.newestRoutes()[slices.IndexFunc(w.newestRoutes(), func(r cluster.Route) bool { return r.Span.Overlaps(keys.Directory("77")) })].ID
 		w.weather.intercept = func(_ *machine, x *exchange) bool {
 			return x.method == protocol.MethodWrite && routetest.Decode[protocol.WriteRequest](x.request).Pieces[0].Range == directory
@@ -300,7 +295,7 @@ func TestStuckWritesHoldUpNoOtherOfTheirCourierOrClient(t *testing.T) {
 }
 
 func TestAClientBeginsFewCarriedWritesWhileTheyRunOutOfTime(t *testing.T) {
-	tellCarried(t, 1, func(w *world) {
+	bothPaths.carried(t, 1, func(w *world) {
 		c, senders := w.newClient(), map[uint64]bool{}
 		w.weather.intercept = func(_ *machine, x *exchange) bool {
 			var reply protocol.ParcelReply
@@ -334,7 +329,7 @@ func TestAClientBeginsFewCarriedWritesWhileTheyRunOutOfTime(t *testing.T) {
 
 // A courier may well be that busy, and nearly every write needs one of the ranges that it leads.
 func TestNoDoorRefusesACarriedWave(t *testing.T) {
-	tellCarried(t, 1, func(w *world) {
+	bothPaths.carried(t, 1, func(w *world) {
 		full := flow.Load{Congested: true, RetryAfter: flow.MaxPause}
 		w.weather.intercept = func(_ *machine, x *exchange) bool {
 			refused := x.method == protocol.MethodWrite && full.For(x.age) > 0
@@ -348,7 +343,7 @@ func TestNoDoorRefusesACarriedWave(t *testing.T) {
 }
 
 func TestACarriedWaveWaitsForAnElection(t *testing.T) {
-	tellCarried(t, 1, func(w *world) {
+	bothPaths.carried(t, 1, func(w *world) {
 		electedAt := w.now + 2200*time.Millisecond
 		w.weather.intercept = func(_ *machine, x *exchange) bool {
 			leaderless := x.method == protocol.MethodWrite && w.now < electedAt
@@ -362,7 +357,7 @@ func TestACarriedWaveWaitsForAnElection(t *testing.T) {
 }
 
 func TestACarriedWaveThatReachesNoSeatFailsNoWrite(t *testing.T) {
-	tellCarried(t, 1, func(w *world) {
+	bothPaths.carried(t, 1, func(w *world) {
 		w.weather.intercept = func(_ *machine, x *exchange) bool {
 			return x.method == protocol.MethodWrite && routetest.Decode[protocol.WriteRequest](x.request).Nodes == 0
 		}
@@ -371,7 +366,7 @@ func TestACarriedWaveThatReachesNoSeatFailsNoWrite(t *testing.T) {
 }
 
 func TestANewGathererHasTimeToConnect(t *testing.T) {
-	script(t, func(w *world) {
+	bothPaths.tell(t, calm, func(w *world) {
 		w.holdDice(true)
 		w.scattered, w.couriers, w.wavePace = 1, 1, protocol.MaxWavePace
 		connectedAt := w.now + 2*time.Second

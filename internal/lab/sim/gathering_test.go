@@ -27,15 +27,25 @@ func gathered(run func(uint64, io.Writer) (Counts, error), count uint64) *seedSe
 
 var gatheringSeeds = map[string]*seedSet{"": gathered(Run, 40), " --erase": gathered(RunErasing, 24), " --join": gathered(RunJoining, 16)}
 
-func TestGatheringSeeds(t *testing.T) {
-	for flag, seeds := range gatheringSeeds {
+func ticketed(run func(uint64, io.Writer) (Counts, error), count uint64) *seedSet {
+	return gathered(func(seed uint64, trace io.Writer) (Counts, error) { return run(TicketSeeds+seed, trace) }, count)
+}
+
+var ticketSeeds = map[string]*seedSet{"": ticketed(Run, 40), " --erase": ticketed(RunErasing, 24), " --join": ticketed(RunJoining, 16)}
+
+func TestGatheringSeeds(t *testing.T) { runGatheringSeeds(t, gatheringSeeds, GatheringSeeds) }
+
+func TestTicketSeeds(t *testing.T) { runGatheringSeeds(t, ticketSeeds, GatheringSeeds+TicketSeeds) }
+
+func runGatheringSeeds(t *testing.T, all map[string]*seedSet, bits uint64) {
+	for flag, seeds := range all {
 		t.Run("--gather"+flag, func(t *testing.T) {
 			t.Parallel()
 			saved := 0
 			for seed := uint64(1); seed <= seeds.count; seed++ {
 				counts, err := seeds.run(seed, nil)
 				if saved += counts["offers saved"]; err != nil {
-					t.Errorf("%v\nreplay: %s%s", err, ReplayCommand(GatheringSeeds+seed, false), flag)
+					t.Errorf("%v\nreplay: %s%s", err, ReplayCommand(bits+seed, false), flag)
 				}
 			}
 			if saved < 10*int(seeds.count) {
@@ -47,23 +57,23 @@ func TestGatheringSeeds(t *testing.T) {
 
 var gatheringBugs = []plantedBug{
 	{
-		name: "have a wave name what it has seen since its tickets", file: "caller/gather/wave.go", old: "w.oldest.vouched\n",
+		name: "have a wave name what it has seen since its tickets", file: "caller/gather/tickets/wave.go", old: "w.oldest.vouched\n",
 		new: "w.oldest.vouched\nif BUG {\nknown = next.Seen\n}\n", story: "TestAnAbandonedOfferUndoesNoCorrectionInALaterWave",
 	},
 	{
-		name: "have a wave go by the ticket of its first offer", file: "caller/gather/gatherer.go", old: "of.date < w.oldest.date",
+		name: "have a wave go by the ticket of its first offer", file: "caller/gather/tickets/gatherer.go", old: "of.date < w.oldest.date",
 		new: "!BUG && of.date < w.oldest.date", story: "TestAnAbandonedOfferUndoesNoCorrectionAmongNewerOffers",
 	},
 	{
-		name: "let the last offer of a wave to arrive win", file: "caller/gather/cargo.go", old: "return cmp.Compare(a.ticket.Number, b.ticket.Number)",
+		name: "let the last offer of a wave to arrive win", file: "caller/gather/tickets/cargo.go", old: "return cmp.Compare(a.ticket.Number, b.ticket.Number)",
 		new: "if BUG {\nreturn 0\n}\nreturn cmp.Compare(a.ticket.Number, b.ticket.Number)", story: "TestAnAbandonedOfferUndoesNoCorrectionInItsOwnWave",
 	},
 	{
-		name: "let a spare ticket give way in a wave", file: "caller/gather/cargo.go", old: "own.Reset(); m.early",
+		name: "let a spare ticket give way in a wave", file: "caller/gather/tickets/cargo.go", old: "own.Reset(); m.early",
 		new: "own.Reset(); !BUG && m.early", story: "TestAnAbandonedOfferUndoesNoCorrectionWithASpareTicket",
 	},
 	{
-		name: "save again what a wave has saved", file: "caller/gather/recall.go", old: "if status == receipts.Recalled {",
+		name: "save again what a wave has saved", file: "caller/gather/tickets/recall.go", old: "if status == receipts.Recalled {",
 		new: "if BUG || status == receipts.Recalled {", story: "TestAWriteThatHearsNothingOfItsWaveTakesEffectOnce",
 	},
 	{
@@ -75,7 +85,7 @@ var gatheringBugs = []plantedBug{
 		new: "!BUG && w.Tickets != nil && !s.isOpen(w.Tickets)", story: "TestAWaveSavesNothingOnceItsTicketIsRecalled",
 	},
 	{
-		name: "answer no member of a wave before all", file: "caller/gather/wave.go", old: "if w.news &&",
+		name: "answer no member of a wave before all", file: "caller/gather/tickets/wave.go", old: "if w.news &&",
 		new: "if !BUG && w.news &&", story: "TestAStuckMemberOfAWaveHoldsUpNoOther",
 	},
 	{
@@ -83,11 +93,11 @@ var gatheringBugs = []plantedBug{
 		new: "if !BUG && g.tookTurns &&", story: "TestAWriteOfOneMeterUnderTwoFeedersTakesNoTurnFromItself",
 	},
 	{
-		name: "give back the points of a slow leader", file: "caller/gather/wave.go", old: "p.ReferredAt != 0 &&",
+		name: "give back the points of a slow leader", file: "caller/gather/tickets/wave.go", old: "p.ReferredAt != 0 &&",
 		new: "!BUG && p.ReferredAt != 0 &&", story: "TestAWaveOfALargeClusterWaitsForASlowLeader",
 	},
 	{
-		name: "keep a wave waiting for a silent leader", file: "caller/gather/wave.go", old: "return answers &&",
+		name: "keep a wave waiting for a silent leader", file: "caller/gather/tickets/wave.go", old: "return answers &&",
 		new: "return (BUG || answers) &&", story: "TestAGathererThatReachesNoLeaderFailsNoWrite",
 	},
 	{
@@ -95,44 +105,17 @@ var gatheringBugs = []plantedBug{
 		new: "if !BUG && e.Router.AliveAt(call) == 0 {", story: "TestAFirstCallInALargeClusterMayBeSlow",
 	},
 	{
-		name: "give spare tickets while behind", file: "caller/gather/gatherer.go", old: "hasRoom := at.behind == 0",
+		name: "give spare tickets while behind", file: "caller/gather/tickets/gatherer.go", old: "hasRoom := at.behind == 0",
 		new: "hasRoom := (BUG || at.behind == 0)", story: "TestAGathererThatIsBehindGivesNoSpareTicket",
 	},
 	{
-		name: "keep the beat for slow ranges", file: "caller/gather/pacing.go", old: "for 2*period <=",
+		name: "keep the beat for slow ranges", file: "caller/gather/tickets/pacing.go", old: "for 2*period <=",
 		new: "for !BUG && 2*period <=", story: "TestWavesThinOutWhileTheirRangesAreSlow",
 	},
 	{
 		name: "vouch for a gathered meter whose other feeders have not yielded", file: "caller/write/turns.go", old: "r.Proxy.Bar(r.IndexesOf(pair))",
-		new: "if !BUG {\nr.Proxy.Bar(r.IndexesOf(pair))\n}", seeds: gatheringSeeds[" --join"],
+		new: "if !BUG {\nr.Proxy.Bar(r.IndexesOf(pair))\n}", seeds: ticketSeeds[" --join"],
 	},
-}
-
-// tellGathered begins a story at a beat of the waves. They are as slow as can be, and have all that they need to save the first client's meters.
-// It is told twice: on idle cores, so that each offer has a wave of its own, and on full ones, so that offers meet.
-func tellGathered(t *testing.T, story func(*world)) {
-	t.Helper()
-	t.Parallel()
-	t.Run("at once", func(t *testing.T) {
-		script(t, func(w *world) {
-			w.beginGathering()
-			w.weather.intercept = slowWaves
-			w.runFor(protocol.MaxWavePace - w.now%protocol.MaxWavePace)
-			story(w)
-		})
-	})
-	t.Run("at the beat", func(t *testing.T) { tellAtTheBeat(t, story) })
-}
-
-// tellAtTheBeat begins a story just after a beat for which a wave has had to wait.
-func tellAtTheBeat(t *testing.T, story func(*world)) {
-	t.Helper()
-	script(t, func(w *world) {
-		w.beginGathering()
-		w.weather.intercept = slowWaves
-		w.fillCores()
-		story(w)
-	})
 }
 
 // fillCores has waves wait for the beat, and returns just after one.
@@ -179,7 +162,7 @@ func (w *world) abandonOffer(points []point) (held *exchange) {
 }
 
 func TestAnAbandonedOfferUndoesNoCorrectionInItsOwnWave(t *testing.T) {
-	tellGathered(t, func(w *world) {
+	bothPaths.gathered(t, func(w *world) {
 		points, corrector := w.spread(), w.newClient()
 		held := w.abandonOffer(points)
 		corrector.carry = func(addr string, x *exchange) {
@@ -193,7 +176,7 @@ func TestAnAbandonedOfferUndoesNoCorrectionInItsOwnWave(t *testing.T) {
 
 // The correction's ticket is older than that of the write which it follows.
 func TestAnAbandonedOfferUndoesNoCorrectionWithASpareTicket(t *testing.T) {
-	tellGathered(t, func(w *world) {
+	byTickets.gathered(t, func(w *world) {
 		points, corrector, abandoner := w.spread(), w.newClient(), w.newClient()
 		var held *exchange
 		abandoner.carry = func(_ string, x *exchange) {
@@ -217,7 +200,7 @@ func TestAnAbandonedOfferUndoesNoCorrectionWithASpareTicket(t *testing.T) {
 }
 
 func TestAnAbandonedOfferUndoesNoCorrectionInALaterWave(t *testing.T) {
-	tellGathered(t, func(w *world) {
+	bothPaths.gathered(t, func(w *world) {
 		points := w.spread()
 		held := w.abandonOffer(points)
 		w.runFor(protocol.MaxWavePace)
@@ -228,7 +211,7 @@ func TestAnAbandonedOfferUndoesNoCorrectionInALaterWave(t *testing.T) {
 }
 
 func TestAnAbandonedOfferUndoesNoCorrectionAmongNewerOffers(t *testing.T) {
-	tellGathered(t, func(w *world) {
+	bothPaths.gathered(t, func(w *world) {
 		w.weather.intercept = nil
 		points, corrector, other := w.spread(), w.newClient(), w.newClient()
 		held := w.abandonOffer(points)
@@ -247,7 +230,7 @@ func TestAnAbandonedOfferUndoesNoCorrectionAmongNewerOffers(t *testing.T) {
 
 // Senders that another gatherer has refused never use their tickets.
 func TestAWaveWaitsForNoTicket(t *testing.T) {
-	tellGathered(t, func(w *world) {
+	bothPaths.gathered(t, func(w *world) {
 		w.weather.intercept = nil
 		c := w.newClient()
 		w.complain(w.write(c, w.spread()))
@@ -285,7 +268,7 @@ func TestAWriteThatHearsNothingOfItsWaveTakesEffectOnce(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			tellGathered(t, func(w *world) {
+			bothPaths.gathered(t, func(w *world) {
 				var offer *exchange
 				points, c, answered := w.spread(), w.newClient(), false
 				c.timeout, c.carry = time.Minute, func(addr string, x *exchange) {
@@ -310,7 +293,7 @@ func TestAWriteThatHearsNothingOfItsWaveTakesEffectOnce(t *testing.T) {
 
 // The wave saves another's points in the same range, and a new leader knows nothing of what came after.
 func TestAnOfferThatMissesItsWaveIsSavedByItsSender(t *testing.T) {
-	tellGathered(t, func(w *world) {
+	bothPaths.gathered(t, func(w *world) {
 		var lost *exchange
 		c := w.newClient()
 		c.timeout, c.carry = time.Minute, func(_ string, x *exchange) { lost, c.carry, c.detains = x, nil, func(*route.Call) bool { return true } }
@@ -328,7 +311,7 @@ func TestAnOfferThatMissesItsWaveIsSavedByItsSender(t *testing.T) {
 }
 
 func TestAWaveSavesNothingOnceItsTicketIsRecalled(t *testing.T) {
-	tellGathered(t, func(w *world) {
+	byTickets.gathered(t, func(w *world) {
 		var offer *exchange
 		var pieces []*exchange
 		w.weather.intercept = func(_ *machine, x *exchange) bool {
@@ -362,7 +345,7 @@ func TestAGathererThatFailsIsPassedOver(t *testing.T) {
 	for name, strike := range map[string]func(*machine){"killed": func(m *machine) { m.stop(true) }, "paused": func(m *machine) { m.paused = true }} {
 		for _, method := range []protocol.Method{protocol.MethodWave, protocol.MethodGather} {
 			t.Run(fmt.Sprint(name, " at call ", method), func(t *testing.T) {
-				tellGathered(t, func(w *world) {
+				bothPaths.gathered(t, func(w *world) {
 					w.weather.intercept = func(to *machine, x *exchange) bool {
 						if x.method == method {
 							w.weather.intercept = nil
@@ -382,7 +365,7 @@ func TestAGathererThatFailsIsPassedOver(t *testing.T) {
 
 // One member's new meter waits for the directory, in the very piece that has the other's points.
 func TestAStuckMemberOfAWaveHoldsUpNoOther(t *testing.T) {
-	tellGathered(t, func(w *world) {
+	bothPaths.gathered(t, func(w *world) {
 		directory := w.newestRoutes()[slices.IndexFunc(w.newestRoutes(), func(r cluster.Route) bool { return r.Span.Overlaps(keys.Directory("77")) })].ID
 		w.weather.intercept = func(to *machine, x *exchange) bool {
 			return slowWaves(to, x) || x.method == protocol.MethodWrite && routetest.Decode[protocol.WriteRequest](x.request).Pieces[0].Range == directory
@@ -401,7 +384,7 @@ func TestAStuckMemberOfAWaveHoldsUpNoOther(t *testing.T) {
 }
 
 func TestWritesThatMeetAtAGathererShareAPiece(t *testing.T) {
-	tellAtTheBeat(t, func(w *world) {
+	bothPaths.atTheBeat(t, func(w *world) {
 		const writes = 20
 		pieces, saved := 0, 0
 		w.weather.intercept = func(to *machine, x *exchange) bool {
@@ -424,7 +407,7 @@ func TestWritesThatMeetAtAGathererShareAPiece(t *testing.T) {
 
 // Its calls to the silent leaders soon stand in line, as they would for busy ones.
 func TestAGathererThatReachesNoLeaderFailsNoWrite(t *testing.T) {
-	tellGathered(t, func(w *world) {
+	bothPaths.gathered(t, func(w *world) {
 		// Only a wave's calls have more time than a write.
 		w.weather.intercept = func(_ *machine, x *exchange) bool {
 			return x.method == protocol.MethodWrite && x.deadline-w.now > writeTimeout
@@ -439,7 +422,7 @@ func TestAGathererThatReachesNoLeaderFailsNoWrite(t *testing.T) {
 
 // Its members could only queue behind it, each with calls of its own.
 func TestAWaveOfALargeClusterWaitsForASlowLeader(t *testing.T) {
-	tellGathered(t, func(w *world) {
+	bothPaths.gathered(t, func(w *world) {
 		leader := w.settled(pointsRange).leader
 		w.runFor(2 * flow.Memory) // so that it has answered nothing lately
 		slowUntil := w.now + 1800*time.Millisecond
@@ -458,7 +441,7 @@ func TestAWaveOfALargeClusterWaitsForASlowLeader(t *testing.T) {
 }
 
 func TestAFirstCallInALargeClusterMayBeSlow(t *testing.T) {
-	tellGathered(t, func(w *world) {
+	bothPaths.gathered(t, func(w *world) {
 		var gatherer *machine
 		w.weather.intercept = func(to *machine, x *exchange) bool {
 			if x.method != protocol.MethodWave && x.method != protocol.MethodGather {
@@ -480,7 +463,7 @@ func TestAFirstCallInALargeClusterMayBeSlow(t *testing.T) {
 
 // A spare would take its holder's next write past the refusal.
 func TestAGathererThatIsBehindGivesNoSpareTicket(t *testing.T) {
-	tellAtTheBeat(t, func(w *world) {
+	byTickets.atTheBeat(t, func(w *world) {
 		leader, c, asked := w.settled(pointsRange).leader, w.newClient(), false
 		w.weather.intercept = func(to *machine, x *exchange) bool {
 			if asked = asked || x.method == protocol.MethodWave; x.method != protocol.MethodWrite {
@@ -509,7 +492,7 @@ func TestAGathererThatIsBehindGivesNoSpareTicket(t *testing.T) {
 }
 
 func TestWavesThinOutWhileTheirRangesAreSlow(t *testing.T) {
-	tellGathered(t, func(w *world) {
+	bothPaths.gathered(t, func(w *world) {
 		delayed := map[*exchange]bool{}
 		w.weather.intercept = func(to *machine, x *exchange) bool {
 			first := x.method == protocol.MethodWrite && !delayed[x]

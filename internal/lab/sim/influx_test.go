@@ -17,7 +17,7 @@ import (
 // tellInflux has a gatherer whose directory takes so long over the many new meters of each write that begin starts.
 func tellInflux(t *testing.T, story func(w *world, begin func(delay time.Duration))) {
 	t.Helper()
-	script(t, func(w *world) {
+	byTickets.tell(t, calm, func(w *world) {
 		w.beginGathering()
 		w.complain(w.write(w.newClient(), append(w.spread(), w.readingOf("1", "first")...)))
 		var delay time.Duration
@@ -73,11 +73,11 @@ func TestNewMetersThatWaitForASilentDirectoryAreNoInflux(t *testing.T) {
 
 var influxBugs = []plantedBug{
 	{
-		name: "let every write begin in an influx", file: "caller/gather/wave.go", old: "influx ||",
+		name: "let every write begin in an influx", file: "caller/gather/tickets/wave.go", old: "influx ||",
 		new: "!BUG && influx ||", story: "TestAWriteThatAnInfluxKeptWaitingDoesNotBeginLate",
 	},
 	{
-		name: "begin late in an influx", file: "caller/gather/influx.go", old: "return s.metInflux",
+		name: "begin late in an influx", file: "caller/gather/tickets/influx.go", old: "return s.metInflux",
 		new: "return !BUG && s.metInflux", story: "TestAWriteThatAnInfluxKeptWaitingDoesNotBeginLate",
 	},
 }

@@ -37,7 +37,7 @@ func keepLegacies(w *world) {
 }
 
 func TestANewLeaderSendsNoWaveRoundAgain(t *testing.T) {
-	tellShaped(t, keepLegacies, func(w *world) {
+	bothPaths.tell(t, keepLegacies, func(w *world) {
 		w.beginCarrying(1)
 		points := w.spread()
 		w.complain(w.write(w.newClient(), points))
@@ -58,7 +58,7 @@ func TestANewLeaderSendsNoWaveRoundAgain(t *testing.T) {
 func TestAnAbandonedOfferUndoesNoCorrectionUnderANewLeader(t *testing.T) {
 	for _, between := range []int{0, 8} {
 		t.Run(fmt.Sprint(between, " waves later"), func(t *testing.T) {
-			tellShaped(t, keepLegacies, func(w *world) {
+			bothPaths.tell(t, keepLegacies, func(w *world) {
 				w.beginGathering()
 				points := w.spread()
 				held := w.abandonOffer(points[:1])
@@ -76,7 +76,7 @@ func TestAnAbandonedOfferUndoesNoCorrectionUnderANewLeader(t *testing.T) {
 
 // The write that shuts it out reaches the leader together with a wave's piece.
 func TestAnAbandonedOfferStaysShutOutUnderANewLeader(t *testing.T) {
-	tellShaped(t, keepLegacies, func(w *world) {
+	bothPaths.tell(t, keepLegacies, func(w *world) {
 		w.beginGathering()
 		points, r := w.spread(), w.settled(pointsRange)
 		held := w.abandonOffer(points[:1])

@@ -15,11 +15,11 @@ import (
 
 var listingBugs = []plantedBug{
 	{
-		name: "keep no registration for a repeat", file: "caller/gather/wave.go", old: "len(listed.Positions) > 0 {",
+		name: "keep no registration for a repeat", file: "caller/gather/tickets/wave.go", old: "len(listed.Positions) > 0 {",
 		new: "!BUG && len(listed.Positions) > 0 {", story: "TestARepeatRegistersNoMeterAgain",
 	},
 	{
-		name: "vouch for an offer that is older than its meter's entry", file: "caller/gather/listings.go", old: "made.date < date",
+		name: "vouch for an offer that is older than its meter's entry", file: "caller/gather/tickets/listings.go", old: "made.date < date",
 		new: "(BUG || made.date < date)", story: "TestAnAbandonedOfferCrossesNoDeleteByAnothersRegistration",
 	},
 	{
@@ -51,22 +51,8 @@ func (w *world) registerInVain(points []point) {
 	w.runFor(4 * time.Second) // until no older ticket is in hand
 }
 
-// tellGatheredAndCarried tells a story in a small cluster, and in a large one.
-func tellGatheredAndCarried(t *testing.T, story func(*world)) {
-	t.Helper()
-	t.Parallel()
-	for name, begin := range map[string]func(*world){"gathered": (*world).beginGathering, "carried": func(w *world) { w.beginCarrying(1) }} {
-		t.Run(name, func(t *testing.T) {
-			script(t, func(w *world) {
-				begin(w)
-				story(w)
-			})
-		})
-	}
-}
-
 func TestARepeatRegistersNoMeterAgain(t *testing.T) {
-	tellGatheredAndCarried(t, func(w *world) {
+	bothPaths.gatheredAndCarried(t, func(w *world) {
 		points := w.readingOf("1", "77")
 		w.registerInVain(points)
 		w.weather.intercept = func(_ *machine, x *exchange) bool {
@@ -88,7 +74,7 @@ func (w *world) deleteMeter(meter string) {
 
 // The delete finds no entry, and so never comes to the meter's range.
 func TestAnAbandonedOfferCrossesNoDeleteByAnothersRegistration(t *testing.T) {
-	tellGathered(t, func(w *world) {
+	bothPaths.gathered(t, func(w *world) {
 		w.hireAdmin()
 		held := w.abandonOffer(w.readingOf("1", "77"))
 		w.deleteMeter("77")
@@ -102,7 +88,7 @@ func TestAnAbandonedOfferCrossesNoDeleteByAnothersRegistration(t *testing.T) {
 }
 
 func TestAnAbandonedFirstWriteCrossesNoDeleteByARepeatsPoints(t *testing.T) {
-	tellShaped(t, rememberAll, func(w *world) {
+	bothPaths.tell(t, rememberAll, func(w *world) {
 		w.holdDice(true)
 		w.hireAdmin()
 		w.complain(w.write(w.clients[0], w.spread()))
@@ -130,7 +116,7 @@ func (w *world) requireCall(points []point, what string, is func(*exchange) bool
 }
 
 func TestAKeptRegistrationGivesNoTurn(t *testing.T) {
-	tellGatheredAndCarried(t, func(w *world) {
+	bothPaths.gatheredAndCarried(t, func(w *world) {
 		points := w.readingOf("1", "77")
 		w.registerInVain(points)
 		w.complain(w.write(w.newClient(), w.readingOf("", "77")))
@@ -141,7 +127,7 @@ func TestAKeptRegistrationGivesNoTurn(t *testing.T) {
 
 // Under the old rule, its other feeders were not looked up.
 func TestAKeptRegistrationLapsesWithTheRuleOfIDs(t *testing.T) {
-	tellGathered(t, func(w *world) {
+	bothPaths.gathered(t, func(w *world) {
 		j, points := &joiners{w: w, clients: w.clients}, w.readingOf("1", "77")
 		j.declare(1, declared.IDsPerFeeder)
 		w.registerInVain(points)
@@ -152,7 +138,7 @@ func TestAKeptRegistrationLapsesWithTheRuleOfIDs(t *testing.T) {
 
 // The lost entry may be the one that the gatherer remembers, and mending lists only the meters that have points.
 func TestAKeptRegistrationLapsesWithALossInTheDirectory(t *testing.T) {
-	tellGatheredAndCarried(t, func(w *world) {
+	bothPaths.gatheredAndCarried(t, func(w *world) {
 		points := w.readingOf("1", "77")
 		w.registerInVain(points)
 		for _, m := range w.machines {
@@ -166,7 +152,7 @@ func TestAKeptRegistrationLapsesWithALossInTheDirectory(t *testing.T) {
 
 // No try gets as far as a sequel, and machines fail meanwhile. Each batch must still be saved, and its meters found by their ids.
 func TestAColdStartEndsThoughNoWriteHasTimeForASequel(t *testing.T) {
-	tellGatheredAndCarried(t, func(w *world) {
+	bothPaths.gatheredAndCarried(t, func(w *world) {
 		const batches, size = 6, 5
 		var meters []string
 		unsaved := batches
@@ -175,7 +161,7 @@ func TestAColdStartEndsThoughNoWriteHasTimeForASequel(t *testing.T) {
 			c := w.newClient()
 			offered := map[keys.Span]bool{}
 			c.detains = func(call *route.Call) bool {
-				items := slices.DeleteFunc(itemsOf(call.Method, call.Request), func(item protocol.ParcelItem) bool { return item.Request.Ticket.Gatherer == 0 })
+				items := slices.DeleteFunc(itemsOf(call.Method, call.Request), func(item protocol.ParcelItem) bool { return !offersPoints(&item.Request) })
 				if call.Method == protocol.MethodWrite || slices.ContainsFunc(items, func(item protocol.ParcelItem) bool { return offered[item.Request.Span] }) {
 					return true
 				}
@@ -223,7 +209,7 @@ func TestADistrictsManyNewMetersAreListedByGatherers(t *testing.T) {
 		"as a gatherer fails": func(w *world, gatherer *machine) { gatherer.stop(true); w.after(2*time.Second, gatherer.start) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			tellCarried(t, 2, func(w *world) {
+			bothPaths.carried(t, 2, func(w *world) {
 				w.complain(w.write(w.newClient(), w.readingOf("", "new0")))
 				points := slices.Repeat(w.readingOf("1", ""), 800)
 				for i := range points {

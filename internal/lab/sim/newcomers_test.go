@@ -14,7 +14,7 @@ import (
 
 var newcomerBugs = []plantedBug{
 	{
-		name: "send a whole wave round again for one new meter", file: "caller/gather/parting.go", old: "if 2*w.delayed >",
+		name: "send a whole wave round again for one new meter", file: "caller/gather/tickets/parting.go", old: "if 2*w.delayed >",
 		new: "if BUG || 2*w.delayed >", story: "TestOnlyTheSenderOfANewMeterComesAgain",
 	},
 	{
@@ -22,15 +22,15 @@ var newcomerBugs = []plantedBug{
 		new: "if !BUG && w.Tickets != nil {", story: "TestOnlyTheSendersOfContendedKeysComeAgain",
 	},
 	{
-		name: "give a receipt for points that are set aside", file: "caller/gather/wave.go", old: "next.Tickets = cmp.Or(p.Offers, next.Tickets)",
+		name: "give a receipt for points that are set aside", file: "caller/gather/tickets/wave.go", old: "next.Tickets = cmp.Or(p.Offers, next.Tickets)",
 		new: "if !BUG {\nnext.Tickets = cmp.Or(p.Offers, next.Tickets)\n}", story: "TestPointsThatWereSetAsideHaveNoReceipt",
 	},
 	{
-		name: "take points that are set aside for saved with the rest", file: "caller/gather/cargo.go", old: "horizon == nil && p.Offers == nil",
+		name: "take points that are set aside for saved with the rest", file: "caller/gather/tickets/cargo.go", old: "horizon == nil && p.Offers == nil",
 		new: "horizon == nil && (BUG || p.Offers == nil)", story: "TestOnlyTheSenderOfANewMeterComesAgain",
 	},
 	{
-		name: "have each wave list its own meters", file: "caller/gather/newcomers.go", old: "if !w.gathersEntries() {",
+		name: "have each wave list its own meters", file: "caller/gather/tickets/newcomers.go", old: "if !w.gathersEntries() {",
 		new: "if BUG || !w.gathersEntries() {", story: "TestOnlyTheSenderOfANewMeterComesAgain",
 	},
 	{
@@ -38,19 +38,19 @@ var newcomerBugs = []plantedBug{
 		new: "return (BUG || !shared) &&", story: "TestAGatheredEntryFindsItsMetersOtherFeeder",
 	},
 	{
-		name: "vouch for a meter whose entry was given up", file: "caller/gather/newcomers.go", old: "w.Bar(w.rounds.IndexesOf(pair))",
+		name: "vouch for a meter whose entry was given up", file: "caller/gather/tickets/newcomers.go", old: "w.Bar(w.rounds.IndexesOf(pair))",
 		new: "if !BUG {\nw.Bar(w.rounds.IndexesOf(pair))\n}", story: "TestAStuckEntryHoldsUpNoOtherMeter",
 	},
 	{
-		name: "keep all of a wave's new meters waiting for one", file: "caller/gather/newcomers.go", old: "if slow.Len() >= manyPieces &&",
-		new: "if BUG || slow.Len() >= manyPieces &&", story: "TestAStuckEntryHoldsUpNoOtherMeter",
+		name: "keep all of a wave's new meters waiting for one", file: "caller/gather/tickets/newcomers.go", old: "if slow.Len() >= gather.ManyPieces &&",
+		new: "if BUG || slow.Len() >= gather.ManyPieces &&", story: "TestAStuckEntryHoldsUpNoOtherMeter",
 	},
 	{
-		name: "give two couriers one spare ticket", file: "caller/gather/repeats.go", old: "o.reply.Spare = noTicket",
+		name: "give two couriers one spare ticket", file: "caller/gather/tickets/repeats.go", old: "o.reply.Spare = noTicket",
 		new: "if !BUG {\no.reply.Spare = noTicket\n}", story: "TestNoSpareTicketIsGivenTwice",
 	},
 	{
-		name: "keep no spare tickets at a courier", file: "caller/gather/courier.go", old: "; ticket != noTicket {",
+		name: "keep no spare tickets at a courier", file: "caller/gather/tickets/spares.go", old: "; ticket != noTicket {",
 		new: "; !BUG && ticket != noTicket {", story: "TestACourierHasTicketsInHand",
 	},
 }
@@ -77,7 +77,7 @@ func listsMeter(x *exchange, meter string) bool {
 }
 
 func TestOnlyTheSenderOfANewMeterComesAgain(t *testing.T) {
-	tellCarried(t, 1, func(w *world) {
+	byTickets.carried(t, 1, func(w *world) {
 		// The directory is slow, so that the rest are answered first.
 		delayed := false
 		w.weather.intercept = func(to *machine, x *exchange) bool {
@@ -100,7 +100,7 @@ func TestOnlyTheSenderOfANewMeterComesAgain(t *testing.T) {
 
 // Two give one key two values, and a third's key is written while it waits.
 func TestOnlyTheSendersOfContendedKeysComeAgain(t *testing.T) {
-	tellShaped(t, rememberAll, func(w *world) {
+	byTickets.tell(t, rememberAll, func(w *world) {
 		// Now and then the courier has credit left, and one offer goes ahead of the wave.
 		for range 10 {
 			if again, oneWave := w.contendInAWave(); oneWave && again != 3 {
@@ -141,7 +141,7 @@ func (w *world) contendInAWave() (cameAgain int, oneWave bool) {
 
 // Their sender hears nothing, and asks the range.
 func TestPointsThatWereSetAsideHaveNoReceipt(t *testing.T) {
-	tellGathered(t, func(w *world) {
+	bothPaths.gathered(t, func(w *world) {
 		c := w.newClient()
 		c.carry = func(addr string, x *exchange) {
 			c.carry, x.deliver = nil, func([]byte, flow.Report) { x.broken(route.Broken) }
@@ -157,7 +157,7 @@ func TestPointsThatWereSetAsideHaveNoReceipt(t *testing.T) {
 
 // The meter's readings with no feeder must yield, which only its sender may ask.
 func TestAGatheredEntryFindsItsMetersOtherFeeder(t *testing.T) {
-	tellCarried(t, 1, func(w *world) {
+	bothPaths.carried(t, 1, func(w *world) {
 		w.complain(w.write(w.newClient(), w.readingOf("", "77")))
 		yielded := false
 		w.weather.intercept = func(_ *machine, x *exchange) bool {
@@ -172,7 +172,7 @@ func TestAGatheredEntryFindsItsMetersOtherFeeder(t *testing.T) {
 }
 
 func TestAStuckEntryHoldsUpNoOtherMeter(t *testing.T) {
-	tellCarried(t, 1, func(w *world) {
+	bothPaths.carried(t, 1, func(w *world) {
 		w.weather.intercept = func(_ *machine, x *exchange) bool {
 			if x.method != protocol.MethodWrite {
 				return false
@@ -194,7 +194,7 @@ func TestAStuckEntryHoldsUpNoOtherMeter(t *testing.T) {
 
 // The second write to come with it would pass for a copy of the first, and be lost.
 func TestNoSpareTicketIsGivenTwice(t *testing.T) {
-	tellCarried(t, 1, func(w *world) {
+	byTickets.carried(t, 1, func(w *world) {
 		var trip *exchange
 		w.weather.intercept = func(_ *machine, x *exchange) bool {
 			if isTrip(x) && carriesPoints(x.method, x.request) {
@@ -216,7 +216,7 @@ func TestNoSpareTicketIsGivenTwice(t *testing.T) {
 }
 
 func TestACourierHasTicketsInHand(t *testing.T) {
-	tellCarried(t, 1, func(w *world) {
+	bothPaths.carried(t, 1, func(w *world) {
 		w.weather.intercept = func(_ *machine, x *exchange) bool {
 			if isTrip(x) && !carriesPoints(x.method, x.request) {
 				w.failf("a write has waited for a gatherer's ticket")

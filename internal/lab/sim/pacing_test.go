@@ -9,7 +9,7 @@ import (
 )
 
 func TestAWaveWaitsForTheBeatOnlyOnFullCores(t *testing.T) {
-	script(t, func(w *world) {
+	bothPaths.tell(t, calm, func(w *world) {
 		const beat = protocol.MaxWavePace
 		w.beginGathering()
 		w.weather.intercept = slowWaves
@@ -33,7 +33,7 @@ func TestAWaveWaitsForTheBeatOnlyOnFullCores(t *testing.T) {
 }
 
 func TestOffersOnIdleCoresWaitForTheWaveBeforeThemAndShareTheNext(t *testing.T) {
-	script(t, func(w *world) {
+	bothPaths.tell(t, calm, func(w *world) {
 		const writes, delay = 20, 50 * time.Millisecond
 		w.beginGathering()
 		pieces := 0
@@ -57,7 +57,7 @@ func TestOffersOnIdleCoresWaitForTheWaveBeforeThemAndShareTheNext(t *testing.T) 
 
 // It would otherwise save one batch a beat.
 func TestASenderThatIsAloneWaitsForNoBeat(t *testing.T) {
-	script(t, func(w *world) {
+	bothPaths.tell(t, calm, func(w *world) {
 		w.beginGathering()
 		w.weather.intercept = slowWaves
 		w.setIdle(0)

@@ -146,6 +146,9 @@ func newWorld(seed uint64, trace io.Writer) *world {
 			w.wavePace = protocol.MaxWavePace
 		}
 	}
+	if seed&TicketSeeds != 0 && seed >= GatheringSeeds {
+		w.foundedAt = ticketsVersion
+	}
 	if seed&ReserveSeeds != 0 {
 		w.stockReserves()
 	}
