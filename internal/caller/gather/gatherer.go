@@ -43,9 +43,13 @@ type Gatherer struct {
 	maxBytes int
 	// full means that the machine has few cores to spare.
 	full atomic.Bool
+	// era is the newest that it knows.
+	era      atomic.Uint64
+	vouchers vouchers
 
-	mu    sync.Mutex
-	roads map[string]*road
+	mu     sync.Mutex
+	roads  map[string]*road
+	relays map[lane]*relay
 	// tasks counts those that have not ended, and bytes what they hold.
 	tasks, bytes int
 	// heldSince has the time of the first offer to each of those that has any.
@@ -57,7 +61,7 @@ type Gatherer struct {
 func NewGatherer(sender *Sender, writer *write.Writer, clock func() time.Duration, maxBytes int, run func(Task)) *Gatherer {
 	return &Gatherer{
 		router: sender.router, sender: sender, writer: writer, clock: clock, run: run, maxBytes: max(maxBytes, leastGatheredBytes),
-		roads: map[string]*road{}, heldSince: map[Task]time.Duration{},
+		roads: map[string]*road{}, relays: map[lane]*relay{}, heldSince: map[Task]time.Duration{},
 	}
 }
 
@@ -67,6 +71,8 @@ func (g *Gatherer) Take(item *protocol.ParcelItem, answer func(*protocol.GatherR
 	switch {
 	case item.To != "":
 		reply = g.carry(*item, answer)
+	case !item.Request.Era.IsZero():
+		reply = g.relayOffer(item, answer)
 	default:
 		reply = g.Former.Take(item, answer)
 	}

@@ -57,7 +57,7 @@ type Registration struct {
 // Register lets the pieces whose leaders have asked for it go again, once their meters are registered.
 func (r *Rounds) Register() {
 	if g := r.Registration; g != nil {
-		done := g.step() || r.Proxy != nil && r.Proxy.CutsShort(g)
+		done := g.step() || r.Registrar != nil && r.Registrar.CutsShort(g)
 		if r.Fail(g.failure); !done {
 			return
 		}
@@ -70,7 +70,7 @@ func (r *Rounds) Register() {
 		}
 		for _, p := range g.Pieces {
 			p.listings.add(g.listings)
-			if p.Unregistered, p.Registered = nil, p.AskedAt; r.Proxy != nil {
+			if p.Unregistered, p.Registered = nil, p.AskedAt; r.Registrar != nil {
 				p.Return()
 			}
 			if p.retryNow(); r.looksUp(p) {
@@ -86,7 +86,7 @@ func (r *Rounds) Register() {
 			pieces = append(pieces, p)
 		}
 	}
-	if len(pieces) == 0 || r.Proxy != nil && r.Proxy.AwaitsRefusals(len(pieces)) {
+	if len(pieces) == 0 || r.Registrar != nil && r.Registrar.AwaitsRefusals(len(pieces)) {
 		return
 	}
 	entries := new(batch.Builder)
@@ -99,9 +99,9 @@ func (r *Rounds) Register() {
 	}
 	r.Registration, r.tries, g.Listing.OnSaved = g, r.tries+1, g.noteListed
 	// The gatherers of version 6 pass no fence on.
-	g.listings = listings{made: true, unfenced: r.Proxy != nil || format.Require(r.Job.Router, 7) != nil}
-	if g.BeganAt = r.Job.Now; r.Proxy != nil {
-		g.offering = cmp.Or(r.Proxy.OfferEntries(g), g.offering)
+	g.listings = listings{made: true, unfenced: r.Registrar != nil || format.Require(r.Job.Router, 7) != nil}
+	if g.BeganAt = r.Job.Now; r.Registrar != nil {
+		g.offering = cmp.Or(r.Registrar.OfferEntries(g), g.offering)
 	} else if r.tries == 1 && r.IsPlain() { // a later one is of meters that have moved, whose entries would all come back
 		g.offering = cmp.Or(r.Job.writer.gathering.OfferEntries(r.Job, g), g.offering)
 	}
@@ -148,7 +148,7 @@ func (g *Registration) noteListed(p *Piece, _ *cluster.Route, result *protocol.W
 	for _, i := range familiar {
 		g.entries = append(g.entries, g.Listing.Points.Key(i).Series)
 	}
-	if proxy := g.rounds.Proxy; proxy != nil {
+	if proxy := g.rounds.Registrar; proxy != nil {
 		var alone []string
 		slices.Sort(familiar)
 		for i := p.From; i < p.To; i++ {
@@ -235,7 +235,7 @@ func (g *Registration) stepLookUp() (done bool) {
 	if len(l.aside.Losses) > 0 && g.Notify {
 		g.alarm = &alarm{losses: slices.Collect(maps.Keys(l.aside.Losses)), progress: &g.job.writer.alarmed}
 	}
-	if proxy := g.rounds.Proxy; proxy != nil && len(l.aside.Gaps) > 0 {
+	if proxy := g.rounds.Registrar; proxy != nil && len(l.aside.Gaps) > 0 {
 		proxy.Bar(0, g.rounds.Points.Search(keys.EmptyFeeder.End)) // only their senders know whether they were looked up
 	} else if proxy != nil {
 		proxy.NoteListed(g, slices.DeleteFunc(slices.Clone(g.entries), func(entry string) bool { return !l.IsAlone(entry) }))

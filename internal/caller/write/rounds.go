@@ -40,7 +40,8 @@ type Rounds struct {
 	Points   *batch.Builder
 	Identity *identity
 	// Proxy is set if the points are other senders'.
-	Proxy Proxy
+	Proxy     Proxy
+	Registrar Registrar
 	// Offers are a wave's, or the one that is being recalled.
 	Offers *receipts.Tickets
 	// Pieces are this round's and Later the next round's.
@@ -67,7 +68,9 @@ type Rounds struct {
 	onlyAsks bool
 	rules    []turns.Rule
 	// OnSaved, if set, hears of each piece that is saved.
-	OnSaved  func(*Piece, *cluster.Route, *protocol.WriteResult)
+	OnSaved func(*Piece, *cluster.Route, *protocol.WriteResult)
+	// OnEnded, if set, hears first of every attempt's end, with its result if it has one.
+	OnEnded  func(p *Piece, result *protocol.WriteResult, maybeSaved bool)
 	reviewAt time.Duration
 	// width is the most calls that have been out at once.
 	width int
@@ -326,9 +329,9 @@ func (r *Rounds) encode(p *Piece) bool {
 	}
 	encoded, next := r.Points.Encode(nil, p.From, to, limit)
 	if next < p.To {
-		if r.Proxy != nil {
+		if r.Registrar != nil {
 			// Its receipts would stand for the rest too.
-			r.Proxy.Bar(p.From, p.To)
+			r.Registrar.Bar(p.From, p.To)
 			p.Return()
 			return false
 		}
@@ -363,12 +366,19 @@ func (r *Rounds) receive(a *attempt) {
 		} else if call.Err == nil {
 			p.HeardAt = r.Job.Now
 		}
+		var result *protocol.WriteResult
+		if call.Err == nil {
+			result = &reply.Results[i]
+		}
 		asked := a.request.Pieces[i].Asks
-		switch {
-		case asked:
+		maybeSaved := result != nil && !savedNothing(result.Fault.Code) || result == nil && call.Failure == route.Broken
+		if asked {
 			p.asking--
-		case call.Err == nil && !savedNothing(reply.Results[i].Fault.Code), call.Err != nil && call.Failure == route.Broken:
+		} else if maybeSaved {
 			p.outcome = unknown
+		}
+		if r.OnEnded != nil {
+			r.OnEnded(p, result, maybeSaved)
 		}
 		switch {
 		case p.IsSettled():
@@ -397,7 +407,7 @@ func savedNothing(code protocol.Code) bool {
 	switch code {
 	case protocol.Unregistered, protocol.Forgotten, protocol.Invalid, protocol.Overloaded, protocol.Moved, protocol.NotLeader, protocol.Unavailable, protocol.Outdated, protocol.Overtaken:
 		return true
-	case protocol.Restoring, protocol.Fenced, protocol.Undecided:
+	case protocol.Restoring, protocol.Fenced, protocol.Undecided, protocol.OldEra, protocol.Differs:
 		return true
 	default:
 		return false

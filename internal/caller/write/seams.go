@@ -13,7 +13,7 @@ import (
 type Gathering interface {
 	// Offer returns nil unless the points of some rounds, which have yet to begin, may be worth it.
 	Offer(r *Rounds, timeout time.Duration) Stage
-	// OfferEntries is Proxy.OfferEntries for a sender's own registration.
+	// OfferEntries is Registrar.OfferEntries for a sender's own registration.
 	OfferEntries(job *Job, g *Registration) Stage
 	// Carrying reports whether some writes are with couriers, and so long silent on purpose.
 	Carrying() bool
@@ -49,11 +49,14 @@ type Proxy interface {
 	Limit(*Piece, protocol.WritePiece) protocol.WritePiece
 	// TakeRefusal reports whether an answer is one that only the senders can act on.
 	TakeRefusal(*Piece, *protocol.WriteResult) bool
-	// Bar leaves some points to their senders, should they not be saved.
-	Bar(from, to int)
 	// IsCarried reports whether its calls stand for so many writes that none may be refused.
 	IsCarried() bool
+}
 
+// Registrar is the rest of a Proxy whose rounds register meters themselves, as those of version 6 do.
+type Registrar interface {
+	// Bar leaves some points to their senders, should they not be saved.
+	Bar(from, to int)
 	// AwaitsRefusals reports whether to wait with a registration, which so many pieces need so far.
 	AwaitsRefusals(refused int) bool
 	// OfferEntries returns what comes before a new registration's listing, or nil.

@@ -104,9 +104,9 @@ func (g *Registration) planTurns(found map[string][]string) (yielding []keys.Spa
 		return nil, nil
 	}
 	r := g.rounds
-	if r.Proxy != nil {
+	if r.Registrar != nil {
 		for pair := range found {
-			r.Proxy.Bar(r.IndexesOf(pair))
+			r.Registrar.Bar(r.IndexesOf(pair))
 		}
 		return nil, nil
 	}

@@ -103,8 +103,8 @@ var gatheringBugs = []plantedBug{
 		new: "for !BUG && 2*period <=", story: "TestWavesThinOutWhileTheirRangesAreSlow",
 	},
 	{
-		name: "vouch for a gathered meter whose other feeders have not yielded", file: "caller/write/turns.go", old: "r.Proxy.Bar(r.IndexesOf(pair))",
-		new: "if !BUG {\nr.Proxy.Bar(r.IndexesOf(pair))\n}", seeds: gatheringSeeds[" --join"],
+		name: "vouch for a gathered meter whose other feeders have not yielded", file: "caller/write/turns.go", old: "r.Registrar.Bar(r.IndexesOf(pair))",
+		new: "if !BUG {\nr.Registrar.Bar(r.IndexesOf(pair))\n}", seeds: gatheringSeeds[" --join"],
 	},
 }
 

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"iter"
 	"time"
 
 	"meterline/internal/base/format"
@@ -102,7 +103,7 @@ type GatherReply struct {
 	Reaches bool
 	// Era is the newest that a relay knows.
 	Era format.Field[format.V7, EraStamp]
-	// Listed is the greatest fence of the directory that a relay's Saved entries have met, and at least 1.
+	// Listed is the greatest fence of the directory that a relay's Saved entries have met.
 	Listed format.Field[format.V7, EraStamp]
 }
 
@@ -121,6 +122,24 @@ func (r *GatherReply) Outcome() string {
 	return [...]string{Saved: "saved", Expired: "saved", Again: "again", Alone: "alone", Doubted: "doubted"}[worst]
 }
 
+// Fates yields the position and the fate of each of an offer's points.
+func (r *GatherReply) Fates(points int) iter.Seq2[int, Fate] {
+	return func(yield func(int, Fate) bool) {
+		for i, unsaved := 0, r.Unsaved; i < points; i++ {
+			for len(unsaved) > 0 && int(unsaved[0].To) <= i {
+				unsaved = unsaved[1:]
+			}
+			fate := Saved
+			if len(unsaved) > 0 && int(unsaved[0].From) <= i {
+				fate = unsaved[0].Fate
+			}
+			if !yield(i, fate) {
+				return
+			}
+		}
+	}
+}
+
 // Stretch is the points of an offer from position From up to To.
 type Stretch struct {
 	From, To uint32
@@ -135,7 +154,7 @@ const (
 	Saved Fate = iota
 	// Expired: it is older than the retention.
 	Expired
-	// Again: it is not saved, and its sender must show that it is still there. A relay says so only of an entry, which it may yet save.
+	// Again: it is not saved, and its sender must show that it is still there. A relay says so when its time is up, and may yet save an entry.
 	Again
 	// Alone: it is not saved, and its sender must take it to its range.
 	Alone

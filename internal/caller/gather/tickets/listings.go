@@ -44,7 +44,7 @@ type listing struct {
 	date int64
 }
 
-// NoteListed implements Proxy. It does not wait for the registration's end, which one slow range of the directory may put off for good.
+// NoteListed implements Registrar. It does not wait for the registration's end, which one slow range of the directory may put off for good.
 func (w *Wave) NoteListed(registration *write.Registration, entries []string) {
 	byPiece := make([][]string, len(registration.Pieces))
 	for _, entry := range entries {

@@ -22,7 +22,7 @@ func (w *Wave) AwaitsRefusals(refused int) bool {
 	return w.gathersEntries() && refused < len(w.rounds.Pieces) && !w.Due(w.leftAt+wait)
 }
 
-// OfferEntries implements Proxy.
+// OfferEntries implements Registrar.
 func (w *Wave) OfferEntries(g *write.Registration) write.Stage {
 	if !w.gathersEntries() {
 		return nil

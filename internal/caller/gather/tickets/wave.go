@@ -85,7 +85,7 @@ func (w *Wave) Step(now time.Duration) {
 		}
 		w.load(w.members)
 		w.leftAt, w.Deadline, w.answerAt = now, now+longestWave, now+w.answerGap()
-		switch r.Proxy, r.Repeatable = w, w.oldest == nil; {
+		switch r.Proxy, r.Registrar, r.Repeatable = w, w, w.oldest == nil; {
 		case w.roll != nil:
 			r.OnSaved = w.noteListed
 		case r.Repeatable:
