@@ -24,6 +24,35 @@ func (b Batch) From(oldest int64) Batch {
 	return kept.encodeAll()
 }
 
+// Without returns b without the series at some ascending positions, or nil if nothing is left.
+func (b Batch) Without(positions []uint32) Batch {
+	if len(positions) == 0 {
+		return b
+	}
+	var kept Builder
+	for r, at := b.Reader(), uint32(0); r.Next(); at++ {
+		if len(positions) > 0 && positions[0] == at {
+			positions = positions[1:]
+			continue
+		}
+		times, values := r.Points()
+		for i := range times {
+			kept.Add(r.Series(), times[i], values[i])
+		}
+	}
+	return kept.encodeAll()
+}
+
+// Positions returns those of the series that a test picks.
+func (b Batch) Positions(picks func(series []byte, times []int64) bool) (positions []uint32) {
+	for r, at := b.Reader(), uint32(0); r.Next(); at++ {
+		if times, _ := r.Points(); picks(r.Series(), times) {
+			positions = append(positions, at)
+		}
+	}
+	return positions
+}
+
 // encodeAll returns nil if there are no points.
 func (b *Builder) encodeAll() Batch {
 	if b.Len() == 0 {

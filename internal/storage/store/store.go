@@ -89,6 +89,7 @@ func (s *Store) publish(v *view) {
 	v.settleDeletions()
 	v.total()
 	v.joinHoles()
+	v.noteUnseen()
 	v.hold()
 	s.moveUses(s.view.Load(), v)
 	old := s.view.Swap(v)

@@ -25,6 +25,11 @@ func (s *Store) Unregistered(b batch.Batch) []uint32 {
 	v := s.view.Load()
 	var unknown strangers
 	v.head.Strangers(b, unknown.add)
+	return s.unheld(v, unknown)
+}
+
+// unheld returns the positions of those of the head's strangers whose pairs no layer is known to hold.
+func (s *Store) unheld(v *view, unknown strangers) []uint32 {
 	if len(unknown.list) == 0 {
 		return nil
 	}

@@ -27,6 +27,7 @@ type view struct {
 	doubted []doubted
 	holes   []Hole
 	clock   clock
+	unseen  unseen
 
 	deletions []*removal // replaced, never changed
 	// lastDeletion is the index of the latest deletion, and retired that of the latest which is no longer listed.
@@ -165,6 +166,7 @@ func (v *view) narrowed(span keys.Span, fresh *head.Head) *view {
 func (v *view) insert(layers []*layer, through uint64) {
 	at := sort.Search(len(v.layers), func(i int) bool { return v.layers[i].through > through })
 	v.layers = slices.Insert(v.layers, at, layers...)
+	v.unseen.admit(through)
 }
 
 // oldestFrozen returns the first layer that is not yet in files, or nil.

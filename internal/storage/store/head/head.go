@@ -65,7 +65,11 @@ type sample struct {
 }
 
 // New returns an empty head.
-func (f *Family) New() *Head { return f.over(newTable()) }
+func (f *Family) New() *Head {
+	h := f.over(newTable())
+	h.table.lineage = h.serial
+	return h
+}
 
 func (f *Family) over(t *table) *Head {
 	return &Head{
@@ -82,6 +86,9 @@ func (h *Head) Bytes() int64 { return h.bytes.Load() }
 
 // Newest returns a time that no point is after. It is for the writer.
 func (h *Head) Newest() int64 { return h.maxTime }
+
+// Oldest is like Newest.
+func (h *Head) Oldest() int64 { return h.minTime }
 
 // Apply adds a batch. It shows pick the point after the first skip, and goes on
 // by as many points as pick returns. Pick must not call h.
@@ -124,6 +131,7 @@ func (h *Head) addReadings(readings []batch.Reading, w *walk) {
 		if digits, ok := r.Digits(s.form.decimal()); !ok || s.count >= minLoose || !s.appendUsual(r.Time, digits) {
 			h.addPoint(i, s, r.Time, r.Value())
 		}
+		h.table.row(i).reach(r.Time)
 		first, last = min(first, r.Time), max(last, r.Time)
 	}
 	h.minTime, h.maxTime = first, last
@@ -160,6 +168,7 @@ func (h *Head) touch(i id, first, last int64, n int) *stream {
 	if s == nil {
 		s = h.addPage(i)
 	}
+	h.table.row(i).reach(last)
 	h.minTime, h.maxTime = min(h.minTime, first), max(h.maxTime, last)
 	for h.points += int64(n); h.points > h.nextSample(); {
 		h.addSample(sample{i, last})
@@ -286,37 +295,6 @@ func (h *Head) Present() int64 {
 	}
 	slices.Sort(times)
 	return times[(len(times)-1)/2]
-}
-
-// lockedSeries bounds the series that a reader visits without letting the writer in.
-const lockedSeries = 128
-
-// Strangers calls report, in order, with the position and key of each series
-// of b that neither h nor a predecessor has seen. Report must not call h.
-func (h *Head) Strangers(b batch.Batch, report func(position uint32, series []byte)) {
-	h.table.mu.RLock()
-	defer h.table.mu.RUnlock()
-	t, w, position := h.table, new(walkOf(b)), uint32(0)
-	note := func(i id, series []byte) {
-		if i == none {
-			report(position, series)
-		}
-		if position++; position%lockedSeries == 0 {
-			t.mu.RUnlock()
-			t.mu.RLock()
-		}
-	}
-	var key batch.ShortKey
-	b.Walk(func(readings []batch.Reading) {
-		var room [batch.MaxReadings]id
-		ids := room[:len(readings)]
-		t.resolve(readings, ids, w, false)
-		for j, i := range ids {
-			note(i, readings[j].Key().Series())
-		}
-	}, func(series []byte, _ []int64, _ []float64) {
-		note(t.find(nameOf(series, &key), w), series)
-	})
 }
 
 // Prefixes tells which of some ascending prefixes begin a series that a head or a predecessor has seen.

@@ -52,7 +52,7 @@ func (h *Head) SuccessorIn(span keys.Span) *Head {
 
 // between copies a stretch of the order. Its series keep their order of arrival and their hashes.
 func (t *table) between(from, to place) *table {
-	part := &table{seed: t.seed, salts: t.salts}
+	part := &table{lineage: t.lineage, seed: t.seed, salts: t.salts}
 	renamed := make([]id, t.count) // the new id plus one, or zero
 	for i := from.leaf; i <= to.leaf; i++ {
 		entries := t.order.leaves[i].entries

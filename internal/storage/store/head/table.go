@@ -9,6 +9,7 @@ import (
 	"unsafe"
 
 	"meterline/internal/points/batch"
+	"meterline/internal/points/keys"
 	"meterline/internal/storage/store/prefetch"
 )
 
@@ -35,6 +36,9 @@ type table struct {
 	// for a few microseconds at a time.
 	mu sync.RWMutex
 
+	// lineage is the serial of the first head over it, or over the table that it was cut from.
+	lineage uint64
+
 	pages     [][]row // by id; slices, since following a pointer to an array loads its first row too
 	count     int
 	longNames arena
@@ -55,7 +59,11 @@ type row struct {
 	missed bool
 	// form last suited the series' values.
 	form form
+	// newest is the series' greatest time in any head of the lineage.
+	newest int64
 }
+
+func (r *row) reach(time int64) { r.newest = max(r.newest, time) }
 
 const longMark = 0xff
 
@@ -296,7 +304,7 @@ func (r *row) followedBy(i id) {
 func (t *table) add(n name) id {
 	i := id(t.count)
 	r := t.addRow()
-	if r.next = none; n.short != nil {
+	if r.next, r.newest = none, keys.MinTime; n.short != nil {
 		r.key = *n.short
 	} else {
 		t.setLongName(r, n.long)
