@@ -157,23 +157,25 @@ func (marks Marks) Admits(run uint64) bool {
 }
 
 // HoldsAny reports whether a restore holds any of the points.
-func (marks Marks) HoldsAny(points batch.Batch) bool {
+func (marks Marks) HoldsAny(points batch.Batch) bool { return len(marks.Held(points)) > 0 }
+
+// Held returns the positions of the series of which a restore holds a point.
+func (marks Marks) Held(points batch.Batch) []uint32 {
 	if len(marks) == 0 {
-		return false
+		return nil
 	}
-	for reader := points.Reader(); reader.Next(); {
-		times, _ := reader.Points()
+	return points.Positions(func(series []byte, times []int64) bool {
 		for _, h := range marks.holds {
 			if times[len(times)-1] < h.From || h.To <= times[0] || !h.OfPoints() {
 				continue
 			}
-			from, to := (&keys.Selection{Span: h.Span, From: h.From, To: h.To}).Window(reader.Series())
+			from, to := (&keys.Selection{Span: h.Span, From: h.From, To: h.To}).Window(series)
 			if at, _ := slices.BinarySearch(times, from); at < len(times) && times[at] < to {
 				return true
 			}
 		}
-	}
-	return false
+		return false
+	})
 }
 
 // HoldsAnyOf reports whether a restore holds any point of the selections, on whichever channel.

@@ -101,6 +101,16 @@ func (r *Record) WithoutTurn(points batch.Batch, restored bool) (positions []uin
 	return positions, slices.Compact(pairs)
 }
 
+// WithRivals returns the positions of the series that need other feeders: to yield, or to be paid a debt.
+func (r *Record) WithRivals(points batch.Batch) (positions []uint32) {
+	r.eachWithRow(points, func(position uint32, reader *batch.Reader, row *Row) {
+		if times, _ := reader.Points(); row.needsYields(reader) || len(row.owed(reader.Series(), times)) > 0 {
+			positions = append(positions, position)
+		}
+	})
+	return positions
+}
+
 // ReachesBack reports whether a batch has readings from before some turn that their feeder has.
 func (r *Record) ReachesBack(points batch.Batch) (reaches bool) {
 	r.eachWithRow(points, func(_ uint32, reader *batch.Reader, row *Row) {

@@ -130,6 +130,7 @@ func (s *seat) apply(e wal.Entry) {
 	}
 	if s.leader != nil {
 		s.traceEntry(&command, deleted)
+		s.noteClosings(&command, &effect)
 		s.proposalApplied(&command, &effect)
 	}
 	if s.state.Descriptor.Changed == at {

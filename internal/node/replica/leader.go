@@ -31,6 +31,7 @@ type leader struct {
 	trail   *ordering.Trail
 	erasing erasing
 	fencing
+	adding
 	deletes  *deletes.Queue
 	turning  turning
 	heldUp   hold.Wait

@@ -43,6 +43,9 @@ func (s *seat) orderOf(w *Write, commit uint64) ordering.Order {
 	if !w.ordered() {
 		return ordering.InThisEntry
 	}
+	if w.Adds != nil {
+		return s.orderOfAdds(w, commit)
+	}
 	seen := s.indexOf(w.Seen)
 	if seen > commit || s.precedesRestore(seen) || s.refusesOldExchanges(w) {
 		return ordering.TurnedBack
@@ -54,11 +57,34 @@ func (s *seat) orderOf(w *Write, commit uint64) ordering.Order {
 	if s.passDeletes(w); w.passed {
 		deleted = w.deleted
 	}
-	placed, order := s.leader.trail.Place(&ordering.Piece{
-		ID: w.id(), Points: w.Batch, Footprint: w.footprint, Seen: seen, BeganBy: s.indexOf(w.BeganBy), Deleted: deleted,
-		// A write that has been turned back had all its entries by then.
-		Stores: w.Kind.Stores(), Firm: !w.ordinary(), Unlisted: w.Stored != 0 && w.BeganBy == 0,
-	}, s.lastMaybeCommitted()+1)
+	return s.place(w, &ordering.Piece{Seen: seen, BeganBy: s.indexOf(w.BeganBy), Deleted: deleted, Firm: !w.ordinary()})
+}
+
+// orderOfAdds is orderOf for them. They give way to no write, nor does any to them, since they show nobody to be still there.
+func (s *seat) orderOfAdds(w *Write, commit uint64) ordering.Order {
+	switch {
+	case s.leader.deletes.Proposal() != 0:
+		return ordering.InALaterEntry
+	case w.isGathered() && s.followsClosing():
+		return ordering.AfterThoseInFlight
+	}
+	if result, settled := s.judgeAdds(w); settled {
+		w.Done(result)
+		return ordering.Answered
+	}
+	seen := s.seenBy(w)
+	if seen > commit || s.precedesRestore(seen) {
+		return ordering.TurnedBack
+	}
+	s.passDeletes(w)
+	return s.place(w, &ordering.Piece{Seen: seen, Firm: true})
+}
+
+func (s *seat) place(w *Write, p *ordering.Piece) ordering.Order {
+	p.ID, p.Points, p.Footprint, p.Stores = w.id(), w.Batch, w.footprint, w.Kind.Stores()
+	// A write that has been turned back had all its entries by then. A gatherer's is held back by its era.
+	p.Unlisted = w.Stored != 0 && w.BeganBy == 0 && !w.isGathered()
+	placed, order := s.leader.trail.Place(p, s.lastMaybeCommitted()+1)
 	if order == ordering.InThisEntry {
 		w.step, w.Batch, w.own = placed.Step, placed.Points, placed.Own
 	}
@@ -121,7 +147,7 @@ func (s *seat) turnBack(w *Write, commit uint64) {
 	var contended []uint32
 	if w.Tickets != nil {
 		contended = s.leader.trail.Contended(w.Batch, w.footprint, s.indexOf(w.Seen))
-	} else {
+	} else if w.Adds == nil {
 		s.leader.trail.TurnBack(w.id(), s.lastMaybeCommitted())
 	}
 	w.Done(protocol.WriteResult{

@@ -13,7 +13,7 @@ func (h *Host) SetBusy(share float64) { h.pacer.SetBusy(share) }
 func (w *Write) paced() pacing.Write {
 	return pacing.Write{
 		Writer: w.Writer, Bytes: len(w.Batch), Nodes: w.Nodes, QueuedAt: w.queuedAt,
-		Gathered: w.Tickets != nil && w.Kind == whereabouts.Points && w.Tries == 0 && w.BeganBy == 0,
+		Gathered: (w.Tickets != nil || w.isGathered()) && w.Kind == whereabouts.Points && w.Tries == 0 && w.BeganBy == 0,
 	}
 }
 

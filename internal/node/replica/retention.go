@@ -114,16 +114,15 @@ func (w *Write) awaitsExpiry(r expiry.Range, wait *expiry.Wait) bool {
 
 // savesBetween is false if to is zero.
 func (w *Write) savesBetween(from, to int64) bool {
-	if to == 0 || !w.Readings || w.Kind != whereabouts.Points {
-		return false
-	}
-	for reader := batch.Batch(w.Batch).Reader(); reader.Next(); {
-		times, _ := reader.Points()
-		if at, _ := slices.BinarySearch(times, from); at < len(times) && times[at] < to {
-			return true
-		}
-	}
-	return false
+	return to != 0 && w.Readings && w.Kind == whereabouts.Points && len(positionsBetween(w.Batch, from, to)) > 0
+}
+
+// positionsBetween returns those of the series that have a point with from <= time < to.
+func positionsBetween(points batch.Batch, from, to int64) []uint32 {
+	return points.Positions(func(_ []byte, times []int64) bool {
+		at, _ := slices.BinarySearch(times, from)
+		return at < len(times) && times[at] < to
+	})
 }
 
 func (s *seat) tickExpiry() {

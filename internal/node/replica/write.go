@@ -45,6 +45,8 @@ type Write struct {
 	// Listing is a protocol.WritePiece's Listed. Vouched says that the piece brings a meter on its sender's word.
 	Listing format.Field[format.V7, protocol.Listing]
 	Vouched bool
+	// Adds is nil unless CompareAdds has been called.
+	Adds *Adds
 	// Deadline is when the client gives up. After it, the piece is not proposed.
 	Deadline time.Duration
 	// Nodes is how many nodes the client's write is waiting on, or zero.
@@ -79,6 +81,8 @@ type proposal struct {
 	id     uint64
 	at     time.Duration
 	writes []Write
+	// mayClose says that it could close the range to adds.
+	mayClose bool
 }
 
 // Write offers a piece to its range's leader.
@@ -148,16 +152,16 @@ func (s *seat) screen(w *Write) (protocol.WriteResult, bool) {
 		return refuse(protocol.Unavailable, "the client knows of a split that this seat does not")
 	}
 	w.Since = s.indexOf(w.SinceStamp)
-	if w.Stored != 0 && s.state.Whereabouts != nil {
-		stored := whereabouts.StampAt(s.state.Descriptor.Epoch, w.Stored)
-		w.Checked = min(cmp.Or(w.Checked, stored), stored)
+	if w.Adds != nil && s.markAdds(w) != nil {
+		return refuse(protocol.Unavailable, "it has yet to log the cluster's version")
 	}
+	s.checkStored(w)
 	s.passDeletes(w)
 	s.carryListed(w)
 	// What is applied is committed, so any seat can give these verdicts.
 	// A new leader may not have applied a restore's last step, so only the log fences one.
 	owes := s.debtsOfRepeat(w) != nil
-	if verdict := s.state.Judge(&w.Write); !w.Asks && !owes && verdict != rangestate.Saved && verdict != rangestate.Fenced && (s.leader != nil || verdict.Final()) {
+	if verdict := s.judgeOnArrival(w); !w.Asks && !owes && verdict != rangestate.Saved && verdict != rangestate.Fenced && (s.leader != nil || verdict.Final()) {
 		return s.result(w, verdict), true
 	}
 	switch {
@@ -178,25 +182,44 @@ func (s *seat) screen(w *Write) (protocol.WriteResult, bool) {
 		result := s.result(w, rangestate.Forgotten)
 		result.IDs = s.state.Turns.Rule.IDs
 		return result, true
-	case s.state.OwesTooMuch(&w.Write):
+	case !w.isGathered() && s.state.OwesTooMuch(&w.Write):
 		return refuse(protocol.Invalid, "one piece has too many readings that their meters' other feeders may hold")
 	case (h.diskFull || !s.known().Majority(s.hasRoom)) && !w.OfSettings() && w.logged(): // a shorter retention is how disks are freed
 		return refuse(protocol.Overloaded, "disks are full; add nodes or free some space")
-	case w.hasOverduePoints(s.retention()):
+	case !w.isGathered() && w.hasOverduePoints(s.retention()):
 		return refuse(protocol.Unavailable, "cannot tell whether points from before "+keys.TimeText(s.retention().UnexpiredFrom())+" are still past the retention, while the first range or the empty feeder's is down")
-	case w.awaitsExpiry(s.retention(), &s.expiryWait):
+	case !w.isGathered() && w.awaitsExpiry(s.retention(), &s.expiryWait):
 		return refuse(protocol.Unavailable, "some of the points may have expired during an outage, and the retention has yet to catch up")
 	case s.logIsFull():
 		return refuse(protocol.Overloaded, "the log is full until three keepers have saved it to their files")
 	case s.leader.queuedBytes > 2*h.Tuning.window() || h.backlogged():
 		h.counts.WritesRefused++
 		return refuse(protocol.Overloaded, "writes are arriving faster than its machines take them")
-	case w.Stored != 0 && w.Restore == 0 && s.state.Turns.MayLackRows(w.Batch):
+	case w.Stored != 0 && w.Restore == 0 && !w.isGathered() && s.state.Turns.MayLackRows(w.Batch):
 		return s.unregistered(PointSeries(w.Batch)), true // which has its sender look the readings up
 	case len(w.Unregistered) > 0:
 		return s.unregistered(w.Unregistered), true
 	}
 	return protocol.WriteResult{}, false
+}
+
+// checkStored has the log judge when the store was found to have a write's meters.
+func (s *seat) checkStored(w *Write) {
+	if w.Stored != 0 && s.state.Whereabouts != nil {
+		stored := s.stampAt(w.Stored)
+		w.Checked = min(cmp.Or(w.Checked, stored), stored)
+	}
+}
+
+// judgeOnArrival leaves a gatherer's adds to judgeAdds, which goes series by series.
+func (s *seat) judgeOnArrival(w *Write) rangestate.Verdict {
+	switch {
+	case !w.isGathered():
+		return s.state.Judge(&w.Write)
+	case w.Adds.offered.Within(s.state.Descriptor.Span):
+		return rangestate.Saved
+	}
+	return rangestate.Outside
 }
 
 // refusesOldExchanges ends those that lie beside their readings, so that their move races with none. Only the simulator, to make an older folder, serves before version 6.
@@ -243,6 +266,10 @@ func (h *Host) backlogged() bool {
 
 func (s *seat) result(w *Write, verdict rangestate.Verdict) protocol.WriteResult {
 	result := protocol.WriteResult{Index: s.state.Stamp()}
+	if w != nil && w.isGathered() && verdict != rangestate.Saved && verdict != rangestate.Outside {
+		result.Fault = s.fault(protocol.Outdated, "the range has changed since the points were judged")
+		return result
+	}
 	switch verdict {
 	case rangestate.Outside:
 		result.Fault = s.fault(protocol.Moved, "the keys are outside the range")
@@ -274,6 +301,8 @@ func (s *seat) result(w *Write, verdict rangestate.Verdict) protocol.WriteResult
 		}
 		if w.Entries {
 			result.Listed = s.listingFence()
+		} else if w.Adds != nil {
+			s.describeAdds(w.Adds, &result)
 		}
 		// A client that only ever reached the leader would know no live seat when that fails.
 		if w.Generation < s.state.Descriptor.Generation() {
@@ -304,7 +333,7 @@ func (s *seat) proposeWrites() {
 	// Raft could bound what is uncommitted, but would then decline the split that relieves the range.
 	for len(q.queued) > 0 && q.proposedBytes < s.host.Tuning.window() && (q.queuedBytes >= limit || s.mayPropose()) {
 		s.dropLateWrites()
-		entry := s.takeEntry(limit)
+		entry, mayClose := s.takeEntry(limit)
 		if len(entry) == 0 {
 			return
 		}
@@ -324,32 +353,35 @@ func (s *seat) proposeWrites() {
 			}
 			return
 		}
-		q.proposed, q.proposedBytes = append(q.proposed, proposal{id: command.Proposal, at: s.host.now, writes: entry}), q.proposedBytes+bytes
+		q.proposed, q.proposedBytes = append(q.proposed, proposal{id: command.Proposal, at: s.host.now, writes: entry, mayClose: mayClose}), q.proposedBytes+bytes
 	}
 }
 
 // takeEntry takes from the queue the writes for the next entry, and those that are turned back.
-func (s *seat) takeEntry(limit int) (entry []Write) {
+func (s *seat) takeEntry(limit int) (entry []Write, mayClose bool) {
 	commit, ok := s.commitToProposeOn()
 	if !ok {
-		return nil
+		return nil, false
 	}
 	q, bytes := &s.leader.writeQueue, 0
 	waiting, mixed := q.queued[:0], mixture{}
 	for _, w := range q.queued {
 		size, order := w.Weight, ordering.InALaterEntry
-		if bytes < limit && !s.leader.deletes.Holds(s.host.now, w.forDeletes()) && !s.putsOff(func() bool { return s.state.LeavesDebt(&w.Write) }) && mixed.with(&w).allowed() {
+		if bytes < limit && !s.leader.deletes.Holds(s.host.now, w.forDeletes()) && !s.putsOff(func() bool { return s.state.LeavesDebt(&w.Write) }) && mixed.with(&w).allowed() && !(mayClose && w.isGathered()) {
 			order = s.orderOf(&w, commit)
 		}
+		q.queuedBytes, size = q.queuedBytes+w.Weight-size, w.Weight // adds may have been traced again
 		switch order {
 		case ordering.InThisEntry:
-			mixed = mixed.with(&w)
+			mixed, mayClose = mixed.with(&w), mayClose || s.mayClose(&w)
 			s.leader.deletes.NoteWrite(w.forDeletes())
 			s.leader.turning.endClaim(w.Writer)
 			entry, bytes, q.queuedBytes = append(entry, w), bytes+size, q.queuedBytes-size
 		case ordering.TurnedBack:
 			q.queuedBytes -= size
 			s.turnBack(&w, commit)
+		case ordering.Answered:
+			q.queuedBytes -= size
 		case ordering.AfterThoseInFlight:
 			waiting, bytes = append(waiting, w), limit
 		case ordering.InALaterEntry:
@@ -359,7 +391,7 @@ func (s *seat) takeEntry(limit int) (entry []Write) {
 	clear(q.queued[len(waiting):])
 	q.queued = waiting
 	s.leader.trail.EndEntry()
-	return entry
+	return entry, mayClose
 }
 
 func (s *seat) dropLateWrites() {

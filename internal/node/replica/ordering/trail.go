@@ -83,6 +83,8 @@ const (
 	// AfterThoseInFlight holds up the writes behind it too, or some entry might always be in flight.
 	AfterThoseInFlight
 	TurnedBack
+	// Answered is never the trail's. The leader has found that the piece needs no place.
+	Answered
 )
 
 // Placed is a piece that goes in this entry.

@@ -139,7 +139,7 @@ func (s *State) Judge(w *Write) Verdict {
 	if verdict == Saved && w.Since < s.ruledSince(w) {
 		return Outdated
 	}
-	if verdict == Saved && s.isStale(w) {
+	if verdict == Saved && s.IsStale(w) {
 		return Stale
 	}
 	if verdict == Saved && w.takesTurns() {
@@ -151,7 +151,8 @@ func (s *State) Judge(w *Write) Verdict {
 	return verdict
 }
 
-func (s *State) isStale(w *Write) bool {
+// IsStale reports whether the registration or the look-up that a write goes by no longer counts.
+func (s *State) IsStale(w *Write) bool {
 	return w.Checked != 0 && (w.Checked < s.Doubted || !s.Whereabouts.Accepts(w.Checked))
 }
 

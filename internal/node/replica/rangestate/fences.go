@@ -183,7 +183,7 @@ func (s *State) judgeGathered(w *Write) Verdict {
 	if verdict := s.judgeByRestores(w); verdict != Saved {
 		return verdict
 	}
-	if s.isStale(w) {
+	if s.IsStale(w) {
 		return Stale
 	}
 	if needs := s.Turns.Needs(w.Batch); needs.Registered != 0 || needs.Debt {
