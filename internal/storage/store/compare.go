@@ -51,22 +51,58 @@ func (s *Store) Compare(b batch.Batch) (c Comparison) {
 		floor = keys.MaxTime
 	}
 	var unknown strangers
-	var repeats suspects
+	var wanted suspects
+	var held head.Held
+	tails := s.tails.knownFor(v)
 	v.head.FindUnusual(b, floor, func(u *head.Unusual) {
 		if u.Stranger {
 			unknown.add(u.Position, u.Series)
 		}
-		if times := (window{u.Times[0], u.Times[len(u.Times)-1]}); v.mayLack(u.Series, times) {
+		switch times := (window{u.Times[0], u.Times[len(u.Times)-1]}); {
+		case v.mayLack(u.Series, times):
 			c.Unknown = append(c.Unknown, u.Position)
-		} else if u.Late || v.unseen.meets(times) {
-			repeats.add(u)
+		case !u.Late && (!v.unseen.meets(times) || tails.precede(u.Series, times.first)):
+		case u.Held(&held) != nil:
+			c.Unknown = append(c.Unknown, u.Position)
+		default:
+			for i, time := range u.Times {
+				if held.Found[i] {
+					c.note(Place{u.Position, time}, u.Values[i], held.Values[i])
+				} else if v.layersMayHave(time) {
+					wanted.add(u, i)
+				}
+			}
 		}
 	})
 	c.Unregistered = s.unheld(v, unknown)
-	if len(repeats.list) > 0 {
-		s.lookUp(&repeats, &c)
+	if len(wanted.list) > 0 {
+		s.lookUp(v, &wanted, &c)
 	}
+	slices.Sort(c.Unknown)
+	slices.Sort(c.Differing)
+	slices.SortFunc(c.Equal, Place.Compare)
+	c.Differing = slices.Compact(c.Differing)
 	return c
+}
+
+func (c *Comparison) note(p Place, value, held float64) {
+	if math.Float64bits(value) == math.Float64bits(held) {
+		c.Equal = append(c.Equal, p)
+	} else {
+		c.Differing = append(c.Differing, p.Series)
+	}
+}
+
+func (v *view) layersMayHave(time int64) bool {
+	return slices.ContainsFunc(v.layersFrom(time), func(l *layer) bool { return l.covered().contains(time) })
+}
+
+// covered returns times that none of l's points is outside.
+func (l *layer) covered() window {
+	if l.head != nil {
+		return window{l.head.Oldest(), l.head.Newest()}
+	}
+	return l.times
 }
 
 // mayLack reports whether some times of a series lie in a hole, or outside the view.
@@ -79,7 +115,7 @@ func (v *view) mayLack(series []byte, times window) bool {
 	})
 }
 
-// suspects are copies of the series of a batch that the store may have at the same times.
+// suspects are copies of the points of a batch that the store's layers may have.
 type suspects struct {
 	list   []suspect
 	names  []byte
@@ -89,14 +125,19 @@ type suspects struct {
 type suspect struct {
 	position uint32
 	series   []byte
+	late     bool
 	run.Points
 }
 
-func (s *suspects) add(u *head.Unusual) {
-	name, point := len(s.names), len(s.points.Times)
-	s.names = append(s.names, u.Series...)
-	s.points.Times, s.points.Values = append(s.points.Times, u.Times...), append(s.points.Values, u.Values...)
-	s.list = append(s.list, suspect{u.Position, s.names[name:], s.points.Cut(point, len(s.points.Times))})
+// add takes a point of a series.
+func (s *suspects) add(u *head.Unusual, i int) {
+	if n := len(s.list); n == 0 || s.list[n-1].position != u.Position {
+		s.names = append(s.names, u.Series...)
+		s.list = append(s.list, suspect{position: u.Position, series: s.names[len(s.names)-len(u.Series):], late: u.Late})
+	}
+	s.points.Times, s.points.Values = append(s.points.Times, u.Times[i]), append(s.points.Values, u.Values[i])
+	last, end := &s.list[len(s.list)-1], len(s.points.Times)
+	last.Points = s.points.Cut(end-len(last.Times)-1, end)
 }
 
 func (s *suspect) times() window { return window{s.Times[0], s.Times[len(s.Times)-1]} }
@@ -111,10 +152,13 @@ func byEpochs(a, b suspect) int {
 }
 
 // lookUp adds to c what reading the suspects shows.
-func (s *Store) lookUp(wanted *suspects, c *Comparison) {
+func (s *Store) lookUp(v *view, wanted *suspects, c *Comparison) {
 	var all []uint32
+	var unseen []int64
 	for _, each := range wanted.list {
-		all = append(all, each.position)
+		if all = append(all, each.position); !each.late {
+			unseen = append(unseen, each.Times[0])
+		}
 	}
 	var found Comparison
 	if s.engine.unlessHung(func() {
@@ -127,13 +171,13 @@ func (s *Store) lookUp(wanted *suspects, c *Comparison) {
 			s.compareInOneScan(rest[:n], &found)
 			rest = rest[n:]
 		}
+		if len(found.Equal)+len(found.Differing) < len(unseen) {
+			s.noteLookUps(v, unseen)
+		}
 	}) {
-		c.Differing, c.Equal, all = found.Differing, found.Equal, found.Unknown
+		c.Differing, c.Equal, all = append(c.Differing, found.Differing...), append(c.Equal, found.Equal...), found.Unknown
 	}
 	c.Unknown = append(c.Unknown, all...)
-	slices.Sort(c.Unknown)
-	slices.Sort(c.Differing)
-	slices.SortFunc(c.Equal, Place.Compare)
 }
 
 // compareInOneScan takes suspects in key order.
@@ -158,7 +202,7 @@ func (s *Store) compareInOneScan(wanted []suspect, c *Comparison) {
 	}
 }
 
-// scanWhole returns nil if the store may lack a selected point. Unlike Scan it goes by the times of holes, and counts as no read.
+// scanWhole reads the layers, and returns nil if they may lack a selected point. Unlike Scan it goes by the times of holes.
 func (s *Store) scanWhole(sel keys.Selection) *Scan {
 	for {
 		v := s.view.Load()
@@ -166,18 +210,28 @@ func (s *Store) scanWhole(sel keys.Selection) *Scan {
 			slices.ContainsFunc(v.holes, func(h Hole) bool { return h.Span.Overlaps(sel.Span) && h.From < sel.To && sel.From < h.To }) {
 			return nil
 		}
-		if sc := s.startScan(v, sel, everyLayer); sc != nil {
-			sc.store, sc.reader.skipping = nil, true
+		if sc := s.scanLayers(v, sel); sc != nil {
+			sc.reader.skipping = true
 			return sc
 		}
 	}
+}
+
+// scanLayers is startScan without the head. It counts as no read.
+func (s *Store) scanLayers(v *view, sel keys.Selection) *Scan {
+	sc := s.startScan(v, sel, everyLayer)
+	if sc != nil {
+		r := &sc.reader
+		sc.store, r.layers = nil, slices.DeleteFunc(r.layers, func(l *layer) bool { return l == &r.live })
+	}
+	return sc
 }
 
 func (r *reader) compare(wanted []suspect, c *Comparison) (err error) {
 	var held run.Points
 	next := r.runs.Next()
 	for i := range wanted {
-		w, differs := &wanted[i], false
+		w := &wanted[i]
 		if next != nil && bytes.Compare(next.Series, w.series) < 0 {
 			if next, err = r.nextFrom(w.series); err != nil {
 				return err
@@ -193,15 +247,10 @@ func (r *reader) compare(wanted []suspect, c *Comparison) (err error) {
 				return err
 			}
 			for ; at < len(w.Times) && w.Times[at] <= next.Last; at++ {
-				if j, found := slices.BinarySearch(held.Times, w.Times[at]); found && math.Float64bits(held.Values[j]) == math.Float64bits(w.Values[at]) {
-					c.Equal = append(c.Equal, Place{w.position, w.Times[at]})
-				} else if found {
-					differs = true
+				if j, found := slices.BinarySearch(held.Times, w.Times[at]); found {
+					c.note(Place{w.position, w.Times[at]}, w.Values[at], held.Values[j])
 				}
 			}
-		}
-		if differs {
-			c.Differing = append(c.Differing, w.position)
 		}
 	}
 	return r.runs.Err()

@@ -206,6 +206,7 @@ func (w *world) check(k *keeper, s *Store, sel keys.Selection) {
 	}
 	must(w.t, err)
 	sel.Span = sel.Span.Intersect(status.Span)
+	w.checkComparison(k, s, sel, got)
 	then, later := model{}, map[point]bool{}
 	for _, e := range w.logs[s.id][:status.Through+1] {
 		then.apply(e.points)

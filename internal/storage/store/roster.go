@@ -70,6 +70,7 @@ func (s *Store) rosterFor(v *view, lookUps int) *roster {
 }
 
 func (s *Store) ageRoster() {
+	s.tails.age()
 	v, lookUps := s.view.Load(), s.lookUps.Load()
 	s.lookUps.Store(lookUps / 2)
 	if r := s.roster.Load(); r != nil && (r.head != v.head || 4*lookUps*rosterShare <= int64(v.series)) {
@@ -77,13 +78,14 @@ func (s *Store) ageRoster() {
 	}
 }
 
-// rosterRoom returns how many more pairs the rosters may have between them.
+// rosterRoom returns how many more pairs and series the rosters and tails may have between them.
 func (e *Engine) rosterRoom() int {
 	room := e.options.InheritedBytes / rosterPairBytes
 	for _, s := range e.Stores() {
 		if r := s.roster.Load(); r != nil {
 			room -= r.size.Load()
 		}
+		room -= int64(s.tails.size())
 	}
 	return int(room)
 }

@@ -19,6 +19,7 @@ type Store struct {
 	filter       atomic.Pointer[meterFilter]
 	roster       atomic.Pointer[roster]
 	lookUps      atomic.Int64
+	tails        tails
 	load         loadSampler
 	excerpts     excerpts
 	changes      changes

@@ -39,12 +39,8 @@ func (v *view) noteUnseen() {
 	u.final = len(v.holes) == 0
 	var all []window
 	for _, l := range v.layers {
-		switch {
-		case l.since >= u.since && l.through > u.since:
-		case l.head != nil:
-			all, u.final = append(all, window{l.head.Oldest(), l.head.Newest()}), false // its files will be narrower
-		default:
-			all = append(all, l.times)
+		if l.since < u.since || l.through <= u.since {
+			all, u.final = append(all, l.covered()), u.final && l.head == nil // a head's files will be narrower
 		}
 	}
 	u.windows = joinWindows(all)

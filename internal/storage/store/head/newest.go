@@ -1,6 +1,11 @@
 package head
 
-import "meterline/internal/points/batch"
+import (
+	"slices"
+
+	"meterline/internal/points/batch"
+	"meterline/internal/points/run"
+)
 
 // Lineage is the same for a head and those of its successors that know its series.
 func (h *Head) Lineage() uint64 { return h.table.lineage }
@@ -13,6 +18,55 @@ type Unusual struct {
 	Values   []float64
 	// Stranger says that the head's lineage has not seen the series, and Late that it has seen it at the first of Times or later.
 	Stranger, Late bool
+
+	head *Head
+	id   id
+}
+
+// Held is working memory for Unusual.Held.
+type Held struct {
+	// Found and Values are in step with the series' times.
+	Found  []bool
+	Values []float64
+	runs   []run.Run
+	points run.Points
+}
+
+// Held finds the values that the head has at the series' times.
+func (u *Unusual) Held(into *Held) error {
+	into.Found, into.Values = append(into.Found[:0], make([]bool, len(u.Times))...), slices.Grow(into.Values[:0], len(u.Times))[:len(u.Times)]
+	first, last := u.Times[0], u.Times[len(u.Times)-1]
+	if !u.Late || u.head.stream(u.id) == nil {
+		return nil
+	}
+	s := u.head.stream(u.id)
+	if s.count > 0 && s.newest >= first {
+		room := looseRooms.Get().(*looseRoom)
+		points := s.decode(&u.head.arena, first, room)
+		into.take(u.Times, points.times, points.form.floats(points.numbers))
+		looseRooms.Put(room)
+	}
+	if !slices.Contains(into.Found, false) {
+		return nil
+	}
+	into.runs = appendSealed(into.runs[:0], &u.head.arena, s.sealed, u.Series, first, last+1)
+	for i := range into.runs {
+		into.points.Reset()
+		if err := into.points.Append(&into.runs[i]); err != nil {
+			return err
+		}
+		into.take(u.Times, into.points.Times, into.points.Values)
+	}
+	return nil
+}
+
+// take leaves what has been found, since that arrived later.
+func (h *Held) take(wanted, times []int64, values []float64) {
+	for i, _ := slices.BinarySearch(wanted, times[0]); i < len(wanted) && wanted[i] <= times[len(times)-1]; i++ {
+		if at, has := slices.BinarySearch(times, wanted[i]); has && !h.Found[i] {
+			h.Found[i], h.Values[i] = true, values[at]
+		}
+	}
 }
 
 // FindUnusual calls report, in order, for each series of b that is a stranger, is late, or has a point no later than floor. Report must not call h.
@@ -25,7 +79,7 @@ func (h *Head) FindUnusual(b batch.Batch, floor int64, report func(*Unusual)) {
 	t := h.table
 	note := func(position uint32, i id, series []byte, times []int64, values []float64) {
 		if late := i != none && times[0] <= t.row(i).newest; late || i == none || times[0] <= floor {
-			lent.Unusual = Unusual{position, series, times, values, i == none, late}
+			lent.Unusual = Unusual{position, series, times, values, i == none, late, h, i}
 			report(&lent.Unusual)
 		}
 	}
