@@ -352,6 +352,9 @@ func (c *client) write(points []point, then func(error)) {
 			if w.counts["writes unknown"]++; strings.Contains(err.Error(), "no longer knows") {
 				w.failf("a gathered write has no outcome: %v", err)
 			}
+			if leftInDoubt(err) && !w.lossAccepted && !w.ledger.contests(attempt) {
+				w.failf("a gathered write has no outcome, though nobody has corrected or deleted its points: %v", err)
+			}
 		}
 		then(err)
 	})

@@ -112,6 +112,8 @@ type exchange struct {
 	busy              func(retryAfter time.Duration)
 	fail              func(route.Failure)
 	closed, straggles bool
+	// concluded says that a leader has given every piece an outcome.
+	concluded bool
 	// arrives keeps the frames in order.
 	arrives time.Duration
 	// The node took the call at arrived, and says congested with its answer.
@@ -161,6 +163,7 @@ func (w *world) call(addr string, x *exchange) {
 			x.broken(route.NotSent)
 			return
 		}
+		w.noteCarriage(to, x)
 		if w.network.chance(w.weather.loss/4) || w.weather.intercept != nil && w.weather.intercept(to, x) {
 			return // a connection that has silently died
 		}
@@ -192,6 +195,8 @@ func (m *machine) takeWrite(x *exchange) {
 			}
 			w.checkCopies(m, &request, reply)
 			w.noteReceipts(&request, reply)
+			w.countAdds(&request, reply)
+			x.concluded = concludes(reply)
 			m.writes.End(m.clock(), began, cost, call.Saved() > 0)
 			x.congested = m.writes.Load(m.clock()).Congested
 			m.spend(w.shape.prices.packet)

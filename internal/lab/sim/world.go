@@ -102,6 +102,8 @@ type world struct {
 	receipts map[writerIn]receipt
 	partings map[place]*parting
 	seats    []seatView // reused by noteCommits
+	// carriages are the latest calls with points, oldest first.
+	carriages []carriage
 	// lull holds every fault as it is: none begins and none ends.
 	lull bool
 	// orderedUntil is when the last of an operator's orders arrives. Until then that fault has not ended.
