@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"meterline/internal/base/flow"
+	"meterline/internal/base/format"
 	"meterline/internal/caller"
 	"meterline/internal/caller/gather"
 	"meterline/internal/caller/route"
@@ -59,7 +60,8 @@ func (m *machine) steal() {
 func newMachine(addr string) *machine {
 	m := &machine{addr: addr, links: map[*machine]*link{}, slowness: 1 + dice.Float64()/2}
 	m.router = caller.New(route.Config{
-		Seeds: []string{addr}, Rand: rand.New(rand.NewPCG(dice.Uint64(), 0)), IndexLife: 2 * time.Minute, TimeOfDay: func() int64 { return int64(now) },
+		Seeds: []string{addr}, Rand: rand.New(rand.NewPCG(dice.Uint64(), 0)), IndexLife: 2 * time.Minute,
+		Cluster: version(), TimeOfDay: func() int64 { return int64(now) },
 	})
 	m.gatherer = m.router.NewGatherer(func() time.Duration { return now }, 160<<20, func(task gather.Task) {
 		d := &driver{machine: m, op: task, ended: func() {}}
@@ -67,6 +69,13 @@ func newMachine(addr string) *machine {
 		d.Wake()
 	})
 	return m
+}
+
+func version() format.Speaker {
+	if *tickets {
+		return format.V6{}
+	}
+	return format.V7{}
 }
 
 // behind is the wait by which it refuses writes.
@@ -131,14 +140,14 @@ func (m *machine) serve(call *route.Call, send func([]byte)) {
 
 func (m *machine) counted(request *protocol.GatherRequest, limit time.Duration, answer func(*protocol.GatherReply)) func(*protocol.GatherReply) {
 	if len(request.Batch) == 0 {
-		tally["tickets"]++
+		tally["leaves"]++
 		return answer
 	}
 	m.work(time.Duration(batch.Batch(request.Batch).Len()*fullBatch / *batchPoints)*pointCost, func() {})
 	return func(reply *protocol.GatherReply) {
 		if request.Doubted.Gatherer != 0 {
 			tally["recalled-"+reply.Outcome()]++
-		} else if request.Ticket.Gatherer == 0 {
+		} else if keys.DirectorySpace.Covers(request.Span) {
 			tally["entries-"+reply.Outcome()]++
 		} else if tally[reply.Outcome()]++; m.behind() >= limit {
 			reply.Spare = receipts.Ticket{}
@@ -164,11 +173,13 @@ func (m *machine) lead(request *protocol.WriteRequest, send func([]byte)) {
 		tally["pieces"] += len(request.Pieces)
 	}
 	var reply protocol.WriteReply
+	logs := false
 	for _, piece := range request.Pieces {
 		r := elect(&ranges[piece.Range-1])
-		result := protocol.WriteResult{Index: stamp()}
+		result, saves := protocol.WriteResult{Index: stamp()}, true
 		switch leader := byAddr[r.Seats[r.Leader-1].Node.Addr]; {
 		case leader != m && (!request.Relay || leader.dead):
+			tally["not-leader"]++
 			result.Fault = protocol.Fault{Code: protocol.NotLeader, Routes: []cluster.Route{*r}}
 		case piece.Kind == whereabouts.Recall:
 			for _, word := range piece.Tickets.Words {
@@ -178,6 +189,9 @@ func (m *machine) lead(request *protocol.WriteRequest, send func([]byte)) {
 			result.Fault.Code = protocol.Forgotten
 		case piece.Kind == whereabouts.Points && batch.Batch(piece.Batch).Within(keys.Space(keys.SpaceDirectory)):
 			result.Sifted, result.Familiar = list(r.ID, piece.Batch)
+			_ = result.Listed.Set(version(), protocol.Fence{})
+		case isGatherers(&piece):
+			saves = add(&piece, &result)
 		case piece.Kind == whereabouts.Points:
 			if result.Unregistered, result.Contended = newMeters(&piece); len(result.Unregistered) > 0 {
 				result.Fault.Code = protocol.Unregistered
@@ -186,16 +200,17 @@ func (m *machine) lead(request *protocol.WriteRequest, send func([]byte)) {
 				result.Fault.Code, result.BeganBy = protocol.Overtaken, result.Index
 			}
 		}
-		if result.Fault.Code == protocol.OK && (now%protocol.MaxWavePace > protocol.MaxWavePace*3/8 || request.Nodes > 0 || now < enteredAt[r.ID]+protocol.MaxWavePace/2) {
+		saves = saves && result.Fault.Code == protocol.OK
+		if logs = logs || saves; saves && (now%protocol.MaxWavePace > protocol.MaxWavePace*3/8 || request.Nodes > 0 || now < enteredAt[r.ID]+protocol.MaxWavePace/2) {
 			m.involve(r.Seats)
-		} else if result.Fault.Code == protocol.OK {
+		} else if saves {
 			enteredAt[r.ID] = now
 		}
 		result.Relayed = request.Relay
 		reply.Results = append(reply.Results, result)
 	}
 	var wait time.Duration
-	if slices.ContainsFunc(reply.Results, func(r protocol.WriteResult) bool { return r.Fault.Code == protocol.OK }) {
+	if logs {
 		wait = 30*time.Millisecond + time.Duration(dice.ExpFloat64()*float64(20*time.Millisecond))
 	}
 	after(wait, func() { send(routetest.Encode(&reply)) })
@@ -247,6 +262,25 @@ func list(id cluster.RangeID, entries batch.Batch) (sifted bool, familiar []uint
 	return listed[id] > entriesToSift, familiar
 }
 
+// era is every range's fence. No client knows it at the start.
+const era = 1
+
+func isGatherers(piece *protocol.WritePiece) bool {
+	adds, isSet := piece.Adds.Get()
+	return isSet && !adds.InDoubt
+}
+
+// add takes a gatherer's piece, but for its unlisted meters, and reports whether that leaves anything to log.
+func add(piece *protocol.WritePiece, result *protocol.WriteResult) (saves bool) {
+	_ = result.Added.Set(version(), protocol.Added{Era: era})
+	if adds, _ := piece.Adds.Get(); adds.Era < era {
+		result.Fault.Code = protocol.OldEra
+		return false
+	}
+	result.Unregistered, _ = newMeters(piece)
+	return len(result.Unregistered) < batch.Batch(piece.Batch).Len()
+}
+
 // newMeters stores those of a piece, unless some are unregistered, or have come since the entry that its senders had seen.
 func newMeters(piece *protocol.WritePiece) (unregistered, late []uint32) {
 	vouched, _ := piece.Vouched.Get()
@@ -263,17 +297,17 @@ func newMeters(piece *protocol.WritePiece) (unregistered, late []uint32) {
 			brought = append(brought, hash)
 		case since == 0:
 			unregistered = append(unregistered, at)
-		case since > piece.Seen && piece.Registered == 0 && piece.BeganBy == 0:
+		case since > piece.Seen && piece.Registered == 0 && piece.BeganBy == 0 && piece.Adds.IsZero():
 			late = append(late, at)
 		}
 	}
-	if len(unregistered) > 0 {
+	if len(unregistered) > 0 && !isGatherers(piece) {
 		return unregistered, nil
 	}
 	for i := 0; len(late) == 0 && i < len(brought); i++ {
 		stored[brought[i]] = stamp()
 	}
-	return nil, late
+	return unregistered, late
 }
 
 func stamp() whereabouts.Stamp { return whereabouts.Stamp(now / time.Microsecond) }

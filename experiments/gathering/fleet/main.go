@@ -44,6 +44,7 @@ var (
 	resendFor   = flag.Duration("resend", 30*time.Second, "how long a failed batch is sent again each second")
 	burst       = flag.Duration("burst", 0, "when reads begin to stall a quarter of the machines, for half of the time")
 	refuse      = flag.Bool("refuse", false, "whether those then refuse writes for their waits")
+	tickets     = flag.Bool("tickets", false, "whether the cluster is at version 6, and so has no relay")
 	verbose     = flag.Bool("v", false, "whether to print why each write failed")
 	reportEvery = flag.Int("every", 5, "seconds that a line covers")
 	seed        = flag.Uint64("seed", 1, "of the dice")
@@ -70,17 +71,30 @@ var (
 	plan     protocol.GatherPlan
 	tally    = map[string]int{}
 	waits    []time.Duration
-	unsaved  int
+	overdue  = map[*batch.Builder]bool{}
+
+	offered, unsaved int
 )
 
 func main() {
 	flag.Parse()
-	run()
+	periods, all, clearAt := run(), period{}, 0
+	for i, p := range periods {
+		all.waits, all.failed = append(all.waits, p.waits...), all.failed+p.failed
+		if p.overdue > 0 {
+			clearAt = (i + 2) * *reportEvery
+		}
+	}
+	slices.Sort(all.waits)
+	fmt.Printf("in all: %d of %d batches saved, %d failed tries, no backlog from %d s%s\n", len(all.waits), offered, all.failed, clearAt, quantiles(all.waits))
 }
 
 // period is what came of reportEvery seconds.
 type period struct {
-	saved, failed int
+	waits  []time.Duration
+	failed int
+	// overdue counts the batches that, at its end, had failed and were not yet saved.
+	overdue int
 }
 
 // run prints a line for each period. It is for one run in a process.
@@ -113,7 +127,7 @@ func run() (periods []period) {
 	}
 	for range *seconds / *reportEvery {
 		pass(time.Duration(*reportEvery) * time.Second)
-		periods = append(periods, period{saved: len(waits), failed: tally["failed"]})
+		periods = append(periods, period{waits, tally["failed"], len(overdue)})
 		report(gatherers, carriers)
 	}
 	return periods
@@ -212,7 +226,7 @@ func collect(number int) {
 			add(dice, newChannel)
 		}
 	}
-	unsaved++
+	offered, unsaved = offered+1, unsaved+1
 	write(points, now)
 	gap := time.Second / time.Duration(*rate)
 	if now < began+*ramp {
@@ -234,10 +248,12 @@ func write(points *batch.Builder, dueAt time.Duration) {
 		switch {
 		case op.Err() == nil:
 			waits, unsaved = append(waits, now-dueAt), unsaved-1
+			delete(overdue, points)
 		case now < dueAt+*resendFor:
 			if tally["failed"]++; *verbose {
 				fmt.Println(now-began, op.Err())
 			}
+			overdue[points] = true
 			after(time.Second, func() { write(points, dueAt) })
 		default:
 			tally["abandoned"]++
@@ -253,9 +269,8 @@ func write(points *batch.Builder, dueAt time.Duration) {
 
 func report(gatherers, carriers []*machine) {
 	fmt.Printf("%3.0f s: %4d batches/s, %5d unsaved", (now - began).Seconds(), len(waits) / *reportEvery, unsaved)
-	if slices.Sort(waits); len(waits) > 0 {
-		fmt.Printf(", p50 %.2f p99 %.2f s", waits[len(waits)/2].Seconds(), waits[len(waits)*99/100].Seconds())
-	}
+	slices.Sort(waits)
+	fmt.Print(quantiles(waits))
 	fmt.Printf("; gatherers %s; couriers %s; all %s;", load(gatherers), load(carriers), load(machines))
 	for _, name := range slices.Sorted(maps.Keys(tally)) {
 		fmt.Print(" ", name, " ", tally[name])
@@ -265,6 +280,13 @@ func report(gatherers, carriers []*machine) {
 		m.used, m.packets = 0, 0
 	}
 	tally, waits = map[string]int{}, nil
+}
+
+func quantiles(ascending []time.Duration) string {
+	if len(ascending) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(", p50 %.2f p99 %.2f s", ascending[len(ascending)/2].Seconds(), ascending[len(ascending)*99/100].Seconds())
 }
 
 // load gives the mean and the most of messages a second, and likewise of the CPU asked for.

@@ -42,7 +42,7 @@ func requireCatchingUp(t *testing.T) {
 	*stall, *ramp, *kill, *seconds, *reportEvery = 0, 3*time.Second, 7*time.Second, 12, 1
 	saved := 0
 	for _, p := range run()[7:] {
-		saved += p.saved
+		saved += len(p.waits)
 	}
 	if offered := 5 * *rate; saved < offered*9/10 {
 		t.Errorf("%d of %d batches were saved", saved, offered)

@@ -9,11 +9,13 @@ import (
 	"meterline/internal/base/flow"
 	"meterline/internal/caller/gather"
 	"meterline/internal/cluster/receipts"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 	"meterline/internal/wire/transport"
 )
 
-// gatherCall is a scattered write's call for a ticket, or its offer of points. Neither needs the loop.
+// gatherCall is a scattered write's call for a permit or a ticket, or its offer of points. Neither needs the loop.
 type gatherCall struct {
 	server *server
 	reply  *transport.Reply
@@ -43,11 +45,15 @@ func (s *server) gather(item *protocol.ParcelItem, answer func(*protocol.GatherR
 	case item.To == "" && len(item.Request.Batch) > 0:
 		s.metrics.offers.Inc()
 		began, send, carried, waits := time.Now(), answer, item.Carried, s.metrics.offerSeconds
-		if item.Request.Ticket.Gatherer == 0 && item.Request.Doubted.Gatherer == 0 {
+		adds := 0
+		if request := &item.Request; keys.DirectorySpace.Covers(request.Span) {
 			waits = s.metrics.listingSeconds
+		} else if !request.Era.IsZero() {
+			adds = batch.Batch(request.Batch).Len()
 		}
 		answer = func(outcome *protocol.GatherReply) {
 			waits.WithLabelValues(outcome.Outcome()).Observe(time.Since(began).Seconds())
+			s.countAdds(adds, outcome)
 			// A spare ticket would take its holder past the door.
 			load := s.gate.Load(flow.Write)
 			if outcome.Strained = outcome.Strained || load.Congested; load.Congested && (!carried || load.RetryAfter >= gather.CarriedQueueLimit) {
@@ -62,6 +68,26 @@ func (s *server) gather(item *protocol.ParcelItem, answer func(*protocol.GatherR
 		s.metrics.carried.Inc()
 	}
 	s.gatherer.Take(item, answer)
+}
+
+var addFates = [...]string{
+	protocol.Saved: "saved", protocol.Expired: "expired", protocol.Again: "late", protocol.Alone: "sent_back", protocol.Doubted: "in_doubt", protocol.Stale: "stale",
+}
+
+func (s *server) countAdds(offered int, outcome *protocol.GatherReply) {
+	if offered == 0 || outcome.Fault.Code != protocol.OK {
+		return
+	}
+	counts := [len(addFates)]int{protocol.Saved: offered}
+	for _, stretch := range outcome.Unsaved {
+		counts[stretch.Fate] += int(stretch.To - stretch.From)
+		counts[protocol.Saved] -= int(stretch.To - stretch.From)
+	}
+	for fate, count := range counts {
+		if count > 0 {
+			s.metrics.adds.WithLabelValues(addFates[fate]).Add(float64(count))
+		}
+	}
 }
 
 // parcelCall is many such requests, for this node to gather or to carry.

@@ -23,7 +23,7 @@ type metrics struct {
 	idle                                              prometheus.Gauge
 	followSeconds, syncSeconds                        prometheus.Histogram
 	offerSeconds, listingSeconds                      *prometheus.HistogramVec
-	returned                                          *prometheus.CounterVec
+	returned, adds                                    *prometheus.CounterVec
 	badMessage                                        rate.Sometimes
 }
 
@@ -80,8 +80,11 @@ func newMetrics(s *server) *metrics {
 			Buckets: prometheus.ExponentialBuckets(0.025, 2, 8),
 		}, []string{"outcome"}),
 		returned: factory.NewCounterVec(prometheus.CounterOpts{
-			Namespace: "meterline", Name: "gathered_pieces_returned_total", Help: "Pieces that this node's waves gave back to their senders.",
+			Namespace: "meterline", Name: "gathered_pieces_returned_total", Help: "Pieces of which, as a gatherer, this node did not get all points saved at once.",
 		}, []string{"why"}),
+		adds: factory.NewCounterVec(prometheus.CounterOpts{
+			Namespace: "meterline", Name: "gathered_adds_total", Help: "Readings that this node was offered as a gatherer, by what it answered.",
+		}, []string{"fate"}),
 		badMessage: rate.Sometimes{Interval: time.Minute},
 	}
 }

@@ -254,7 +254,7 @@ func (f *flight) abandon(p *write.Piece, leg *leg) {
 	if hear := f.relay.gatherer.OnReturn; hear != nil {
 		hear("no_answer")
 	}
-	f.unloadAll(p, func(point ref) { f.relay.settle(point, protocol.Alone) })
+	f.unloadAll(p, f.relay.abandon)
 }
 
 // requeue leaves a piece's points to a later flight. It needs relay.mu.
@@ -339,7 +339,7 @@ func (f *flight) Close(error) {
 	}
 	f.unloadEndings(true)
 	for i := range f.merged.Len() {
-		f.leave(i, nil, func(p ref) { r.settle(p, protocol.Alone) })
+		f.leave(i, nil, r.abandon)
 	}
 	for _, leg := range f.jamming {
 		leg.piece.Settle()

@@ -25,7 +25,9 @@ type load struct {
 	ready, left int
 	// overdue means that its time is up, so that no point may wait again.
 	overdue bool
-	horizon int64
+	// abandoned means that a point in doubt has been given up for its range's silence.
+	abandoned bool
+	horizon   int64
 	// listed is the greatest fence that its entries have met.
 	listed whereabouts.Stamp
 	answer func(*protocol.GatherReply)

@@ -58,6 +58,9 @@ type relay struct {
 	// loads are in the order of their coming, and none is overdue. readyPoints is the sum of theirs.
 	loads       []*load
 	readyPoints int
+	// behind is as it was at judgedAt.
+	behind   bool
+	judgedAt time.Duration
 	// next is set while any point is ready.
 	next *flight
 	// jams has the ranges that have left a piece unanswered for some beats.
@@ -102,7 +105,7 @@ func (g *Gatherer) relayOffer(item *protocol.ParcelItem, answer func(*protocol.G
 		refusal = Refuse(protocol.Overloaded, Behind)
 	case len(request.Batch) == 0 || batch.Batch(request.Batch).Len() == 0:
 		refusal = g.newReply()
-	case !way.entries && whereabouts.Stamp(era) < r.leastEra: // it would have the pieces of all other offers turned back with its own
+	case !way.entries && r.isTooOld(whereabouts.Stamp(era)):
 		refusal = g.newReply()
 		refusal.Unsaved = []protocol.Stretch{{To: uint32(batch.Batch(request.Batch).Len()), Fate: protocol.Stale}}
 	default:
@@ -136,14 +139,13 @@ func (g *Gatherer) admit(now time.Duration, way lane, item *protocol.ParcelItem,
 
 func (g *Gatherer) newReply() *protocol.GatherReply {
 	reply := new(protocol.GatherReply)
-	_ = reply.Era.Set(atVersion7, protocol.EraStamp(g.era.Load()))
+	_ = reply.Era.Set(atVersion7, protocol.EraStamp(g.sender.newestEra()))
 	return reply
 }
 
-func (g *Gatherer) learnEra(era whereabouts.Stamp) {
-	for known := g.era.Load(); uint64(era) > known && !g.era.CompareAndSwap(known, uint64(era)); {
-		known = g.era.Load()
-	}
+// isTooOld reports whether an offer would have the pieces of all others turned back with its own. No range passes era zero.
+func (r *relay) isTooOld(era whereabouts.Stamp) bool {
+	return era < r.leastEra || era == 0 && r.gatherer.sender.newestEra() > 0
 }
 
 // take needs mu, as do all the relay's methods.
@@ -156,6 +158,9 @@ func (r *relay) take(now time.Duration, l *load) {
 }
 
 func (r *relay) isBehind(now time.Duration) bool {
+	if now < r.judgedAt+protocol.MinWavePace {
+		return r.behind
+	}
 	left, all := 0, 0
 	for _, l := range r.loads {
 		if now < l.cameAt+behindAfter {
@@ -163,7 +168,8 @@ func (r *relay) isBehind(now time.Duration) bool {
 		}
 		left, all = left+l.left, all+len(l.points)
 	}
-	return 2*left > all && left > FullPiece
+	r.behind, r.judgedAt = 2*left > all && left > FullPiece, now
+	return r.behind
 }
 
 // schedule sees that the ready points have a flight. Only one that is prompt may leave off the beat.
@@ -218,11 +224,17 @@ func (r *relay) release(points []ref, alone bool) {
 		switch {
 		case p.progress().stage != waiting:
 		case alone:
-			r.settle(p, protocol.Alone)
+			r.abandon(p)
 		default:
 			r.queue(p, ready)
 		}
 	}
+}
+
+// abandon leaves a point to its sender, who may reach a range that this node does not.
+func (r *relay) abandon(p ref) {
+	p.abandoned = p.abandoned || p.progress().doubted
+	r.settle(p, protocol.Alone)
 }
 
 // settle gives a point its fate, and answers its offer if that was the last.
@@ -238,7 +250,9 @@ func (r *relay) settle(p ref, fate protocol.Fate) {
 		return
 	}
 	reply := r.gatherer.newReply()
-	reply.Unsaved, reply.Horizon, reply.Strained = p.unsaved(), p.horizon, r.took > r.Pace
+	reply.Unsaved, reply.Horizon, reply.Reaches = p.unsaved(), p.horizon, !p.abandoned
+	held, most := r.gatherer.Held()
+	reply.Strained = held > most/2 || r.isBehind(r.gatherer.clock())
 	if r.entries {
 		_ = reply.Listed.Set(atVersion7, protocol.EraStamp(p.listed))
 	}

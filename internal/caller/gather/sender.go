@@ -28,7 +28,7 @@ type Sender struct {
 	permits   permits
 	throttle  throttle
 	patience  patience
-	// era is the newest that a gatherer has told of.
+	// era is the newest that a gatherer or a leader has told of.
 	era atomic.Uint64
 	// consignments.mu may be held while the router is used.
 	consignments consignments
@@ -63,6 +63,10 @@ func (c *Sender) newestEra() whereabouts.Stamp { return whereabouts.Stamp(c.era.
 
 func (c *Sender) hearEra(reply *protocol.GatherReply) {
 	heard, _ := reply.Era.Get()
+	c.learnEra(whereabouts.Stamp(heard))
+}
+
+func (c *Sender) learnEra(heard whereabouts.Stamp) {
 	for known := c.era.Load(); known < uint64(heard) && !c.era.CompareAndSwap(known, uint64(heard)); {
 		known = c.era.Load()
 	}

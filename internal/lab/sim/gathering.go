@@ -9,6 +9,7 @@ import (
 	"meterline/internal/caller"
 	"meterline/internal/caller/gather"
 	"meterline/internal/caller/route"
+	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
 
@@ -43,7 +44,11 @@ func (w *world) enlarge(plan *protocol.GatherPlan) {
 // carriesPoints reports whether a call is a write's to a leader, or has an offer to a gatherer.
 func carriesPoints(method protocol.Method, request []byte) bool {
 	return method == protocol.MethodWrite ||
-		slices.ContainsFunc(itemsOf(method, request), func(item protocol.ParcelItem) bool { return item.Request.Ticket.Gatherer != 0 })
+		slices.ContainsFunc(itemsOf(method, request), func(item protocol.ParcelItem) bool { return offersReadings(&item.Request) })
+}
+
+func offersReadings(request *protocol.GatherRequest) bool {
+	return request.Ticket.Gatherer != 0 || !request.Era.IsZero() && len(request.Batch) > 0 && !keys.DirectorySpace.Covers(request.Span)
 }
 
 // itemsOf returns what a call asks of gatherers.
@@ -81,7 +86,7 @@ func (m *machine) takeGather(x *exchange) {
 			if request := &item.Request; item.To != "" {
 				w.logf("%s carries %d bytes to %s for ticket %x: %+v", m, len(request.Batch), item.To, request.Ticket, *reply)
 				w.counts["requests carried"]++
-			} else if w.logf("%s gathers %d bytes for ticket %x: %+v", m, len(request.Batch), request.Ticket, *reply); request.Ticket.Gatherer != 0 {
+			} else if w.logf("%s gathers %d bytes for ticket %x: %+v", m, len(request.Batch), request.Ticket, *reply); offersReadings(request) {
 				w.countOffer(reply)
 			}
 			answer(reply)
@@ -96,7 +101,7 @@ func (m *machine) takeGather(x *exchange) {
 	})
 }
 
-var fateNames = [...]string{protocol.Expired: "too old", protocol.Again: "to come again", protocol.Alone: "to go alone", protocol.Doubted: "in doubt"}
+var fateNames = [...]string{protocol.Expired: "too old", protocol.Again: "to come again", protocol.Alone: "to go alone", protocol.Doubted: "in doubt", protocol.Stale: "stale"}
 
 func (w *world) countOffer(reply *protocol.GatherReply) {
 	switch {
