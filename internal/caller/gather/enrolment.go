@@ -21,6 +21,8 @@ import (
 const (
 	// An enrolment goes on for enrolmentLife, though its points are answered sooner, so that their repeats find the meters listed.
 	enrolmentLife = 10 * time.Second
+	// A few meters wait only enrolmentPatience, which outlasts an election. Their senders may reach a range that its gatherer does not.
+	enrolmentPatience = 2 * rangePatience
 	// newcomerBytes is what a meter takes on its way to the directory, besides some copies of its ids.
 	newcomerBytes, copiesOfIDs = 384, 8
 )
@@ -47,10 +49,13 @@ type enrolment struct {
 	// offering is set while other nodes have the entries.
 	offering *Entries
 	// here are those that this node has, and reply is its answer.
-	here       *batch.Builder
-	reply      *protocol.GatherReply
-	tempo      Tempo
-	left, done bool
+	here  *batch.Builder
+	reply *protocol.GatherReply
+	tempo Tempo
+	// unheard counts the meters that it awaits.
+	unheard            int
+	patientUntil       time.Duration
+	left, gaveUp, done bool
 }
 
 // enrol has the points at a place wait for their meter's entry, which a leader has asked for. It needs relay.mu.
@@ -109,6 +114,7 @@ func (e *enrolment) add(now time.Duration, series []byte, answer ending) *newcom
 	} else if r.entryTraffic.Add(now, r.Beat, 1) < ManyPieces { // so few would meet no others on their way
 		e.LeaveBy(now + r.Beat/8)
 	}
+	e.unheard++
 	return &newcomer{asking: e.latest, by: e}
 }
 
@@ -137,6 +143,9 @@ func (e *enrolment) Step(now time.Duration) {
 	if leaves && r.enrolling == e {
 		r.enrolling = nil
 	}
+	if leaves {
+		e.patientUntil = max(now+enrolmentPatience, r.warmAt)
+	}
 	r.mu.Unlock()
 	switch {
 	case leaves:
@@ -151,9 +160,15 @@ func (e *enrolment) Step(now time.Duration) {
 		e.endOffering()
 		e.offerHere(rest) // no gatherer has taken those
 	}
-	if e.left && (e.offering == nil && e.here == nil || e.Due(e.Deadline) || r.gatherer.Stopping()) {
+	if e.left && (e.offering == nil && e.here == nil || e.Due(e.Deadline) || e.givesUp()) {
 		e.Close(nil)
 	}
+}
+
+// givesUp reports whether the meters that are still awaited are left to their senders. If they are many it is load, to which those would add.
+func (e *enrolment) givesUp() bool {
+	e.gaveUp = e.relay.gatherer.Stopping() || e.unheard < ManyPieces && e.Due(e.patientUntil)
+	return e.gaveUp
 }
 
 func (e *enrolment) depart() {
@@ -223,6 +238,7 @@ func (e *enrolment) hear(entries []string, fate protocol.Fate, reply *protocol.G
 	for _, entry := range entries {
 		if n := e.awaited(entry); n != nil {
 			pair := write.PairOfEntry(entry)
+			e.unheard--
 			if delete(r.newcomers, pair); listed {
 				g.vouchers.add(e.Now, pair, voucher{n.asking, whereabouts.Stamp(fence)}, g.maxBytes/voucherShare)
 			}
@@ -240,7 +256,7 @@ func (e *enrolment) awaited(entry string) *newcomer {
 	return nil
 }
 
-// Close lets the points that still wait fly again, so that their leaders ask anew.
+// Close lets the points that still wait fly again, so that their leaders ask anew, unless it has given them up.
 func (e *enrolment) Close(error) {
 	if e.done {
 		return
@@ -253,12 +269,11 @@ func (e *enrolment) Close(error) {
 	if e.done = true; r.enrolling == e {
 		r.enrolling = nil
 	}
-	stopping := g.Stopping()
-	for i := 0; i < e.entries.Len() && len(r.newcomers) > 0; i++ {
+	for i := 0; i < e.entries.Len() && e.unheard > 0; i++ {
 		entry := e.entries.Key(i).Series
 		if n := e.awaited(entry); n != nil {
 			delete(r.newcomers, write.PairOfEntry(entry))
-			r.release(n.waiting, stopping)
+			r.release(n.waiting, e.gaveUp)
 		}
 	}
 	r.schedule(e.Now, false)

@@ -85,9 +85,12 @@ func (l *load) board(refs []ref) []ref {
 	return refs
 }
 
-// unsaved is for when all points have their fates.
+// unsaved calls Again the points that have no fate yet, which only entries may be.
 func (l *load) unsaved() (stretches []protocol.Stretch) {
 	for position, p := range l.points {
+		if p.stage != settled {
+			p.fate = protocol.Again
+		}
 		switch i, last := uint32(position), len(stretches)-1; {
 		case p.fate == protocol.Saved:
 		case last >= 0 && stretches[last].To == i && stretches[last].Fate == p.fate:

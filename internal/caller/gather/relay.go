@@ -246,19 +246,27 @@ func (r *relay) settle(p ref, fate protocol.Fate) {
 	if point.stage == ready {
 		p.ready, r.readyPoints = p.ready-1, r.readyPoints-1
 	}
-	if point.stage, point.fate, p.left = settled, fate, p.left-1; p.left > 0 {
+	if point.stage, point.fate, p.left = settled, fate, p.left-1; p.left == 0 {
+		r.gatherer.Hold(-p.bytes)
+		p.batch = nil
+		r.answer(p.load)
+	}
+}
+
+// answer replies to an offer, unless that has been done.
+func (r *relay) answer(l *load) {
+	if l.answer == nil {
 		return
 	}
 	reply := r.gatherer.newReply()
-	reply.Unsaved, reply.Horizon, reply.Reaches = p.unsaved(), p.horizon, !p.abandoned
+	reply.Unsaved, reply.Horizon, reply.Reaches = l.unsaved(), l.horizon, !l.abandoned
 	held, most := r.gatherer.Held()
 	reply.Strained = held > most/2 || r.isBehind(r.gatherer.clock())
 	if r.entries {
-		_ = reply.Listed.Set(atVersion7, protocol.EraStamp(p.listed))
+		_ = reply.Listed.Set(atVersion7, protocol.EraStamp(l.listed))
 	}
-	r.gatherer.Hold(-p.bytes)
-	p.answer(reply)
-	p.batch, p.answer = nil, nil
+	l.answer(reply)
+	l.answer = nil
 }
 
 // expire withdraws the overdue points that no flight has, and returns when it is next to be called. Each of the relay's tasks does that.
@@ -266,9 +274,22 @@ func (r *relay) expire(now time.Duration) (nextAt time.Duration) {
 	for ; len(r.loads) > 0; r.loads[0], r.loads = nil, r.loads[1:] {
 		l := r.loads[0]
 		if l.left > 0 && now < l.dueAt() {
-			return l.dueAt()
+			return min(l.dueAt(), r.cutShort(now))
 		}
 		r.withdraw(l)
+	}
+	return now + answerBy
+}
+
+// cutShort answers the offers of entries that are mostly saved, and returns when more may be due. Each stands for many writes,
+// so one stuck range of the directory would hold up the new meters of all others.
+func (r *relay) cutShort(now time.Duration) (nextAt time.Duration) {
+	for i := 0; r.entries && i < len(r.loads); i++ {
+		if l := r.loads[i]; now < l.cameAt+rangePatience {
+			return l.cameAt + rangePatience
+		} else if 2*l.left <= len(l.points) {
+			r.answer(l)
+		}
 	}
 	return now + answerBy
 }

@@ -31,9 +31,10 @@ type timetable struct {
 	took time.Duration
 	// ranges is how many the last flight met.
 	ranges int
-	// senders says when each last called, and boarded counts the offers since the last flight.
-	senders map[uint64]time.Duration
-	boarded int
+	// senders says when each last called, if that was lately before prunedAt. boarded counts the offers since the last flight.
+	senders  map[uint64]time.Duration
+	prunedAt time.Duration
+	boarded  int
 	// entryTraffic counts the entries that it is offered, or else those that it needs.
 	entryTraffic Traffic
 	// Until warmAt the gatherer may still be dialling the span's leaders, which its senders would all have to do too.
@@ -54,8 +55,12 @@ func newTimetable(now time.Duration, item *protocol.ParcelItem) timetable {
 func (t *timetable) isLarge() bool { return t.Pace == protocol.MaxWavePace }
 
 func (t *timetable) hear(now time.Duration, item *protocol.ParcelItem) {
-	if t.Tempo, t.carried = TempoOf(&item.Request), item.Carried; len(item.Request.Batch) > 0 {
+	if t.Tempo, t.carried = TempoOf(&item.Request), item.Carried; !t.carried {
 		t.senders[item.Request.Sender] = now
+	}
+	if now >= t.prunedAt+flow.Late {
+		t.prunedAt = now
+		maps.DeleteFunc(t.senders, func(_ uint64, calledAt time.Duration) bool { return now > calledAt+SenderMemory })
 	}
 }
 
@@ -75,7 +80,6 @@ func (t *timetable) jamAfter() time.Duration { return max(2*t.period()-flow.Late
 func (t *timetable) noteDeparture(now time.Duration) {
 	t.credit.Spend(now, t.period())
 	t.out, t.boarded = t.out+1, 0
-	maps.DeleteFunc(t.senders, func(_ uint64, calledAt time.Duration) bool { return now > calledAt+SenderMemory })
 }
 
 // noteHalfAnswered follows a rise by halves and a fall at once, so that one failover slows few flights.
