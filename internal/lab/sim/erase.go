@@ -12,6 +12,7 @@ import (
 
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/settle"
 	"meterline/internal/caller/write"
 	"meterline/internal/node"
 	"meterline/internal/points/batch"
@@ -325,18 +326,26 @@ func (a *admin) findSpans(request *read.Request, failed func(), then func([]keys
 		return
 	}
 	var spans []keys.Span
-	query := a.router.Query(a.client, read.Request{Spans: []keys.Span{keys.Directory(request.Meters[0])}, From: keys.MinTime, To: keys.MaxTime})
-	a.run(query, math.MaxInt64/2, func() {
-		for query.Next() {
-			spans = append(spans, keys.Meter(query.Columns().Meter, query.Columns().Feeder)) // an entry has its ids the other way round
-		}
-	}, func() {
-		if query.Err() != nil {
+	var err error
+	a.runErrand(math.MaxInt64/2, func(cluster settle.Cluster) { spans, err = feedersForDelete(cluster, a.w, request.Meters[0]) }, func() {
+		if err != nil {
 			failed()
 		} else {
 			a.w.after(0, func() { then(spans) })
 		}
 	})
+}
+
+// feedersForDelete finds a meter's keys as package admin does.
+func feedersForDelete(cluster settle.Cluster, w *world, meter string) (spans []keys.Span, err error) {
+	err = settle.WithListingClosed(cluster, w, []string{meter}, func() error {
+		spans = nil
+		return cluster.Read(read.Request{Spans: []keys.Span{keys.Directory(meter)}, From: keys.MinTime, To: keys.MaxTime}, func(q *read.Query) bool {
+			spans = append(spans, keys.Meter(q.Columns().Meter, q.Columns().Feeder)) // an entry has its ids the other way round
+			return true
+		}).Err()
+	})
+	return spans, err
 }
 
 func (a *admin) erase(request protocol.EraseRequest, failed, then func()) {

@@ -50,7 +50,7 @@ const (
 	MethodShutdown                       // ShutdownRequest: ShutdownReply. Since version 6.
 	MethodTags                           // nothing: TagsReply. Since version 6.
 	MethodRaiseEra                       // EraseRequest: WriteResult. Since version 7.
-	MethodCloseListing                   // the same
+	MethodCloseListing                   // EraseRequest: WriteResult. Since version 7.
 )
 
 // Code says how a request ended. For a write, every code but OK and Unknown

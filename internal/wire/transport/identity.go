@@ -46,6 +46,8 @@ type Member struct {
 	spoken format.Span
 	// reached is a format.Version: the cluster's, or zero.
 	reached atomic.Uint32
+	// told is the latest that other nodes have given to a node's own calls. The node itself goes by its envelopes.
+	told atomic.Uint32
 
 	mu   sync.Mutex
 	self identity

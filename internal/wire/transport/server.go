@@ -212,9 +212,14 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		return
 	}
-	// A node that did not yet know its cluster or its lineage has told the caller too little. A caller may also be left behind by an upgrade.
+	// A node that did not yet know its cluster or its lineage has told the caller too little. So has one whose cluster has since been upgraded:
+	// a caller must not act on an answer by the earlier version's rules.
+	told := offered.Earliest
+	if r.URL.Path == messagesPath {
+		told = asked.Latest // each envelope has the version
+	}
 	conn.outdated = func() bool {
-		return era.Err() != nil || self.lineage == "" && self != member.identity() || member.Version() > asked.Latest
+		return era.Err() != nil || self.lineage == "" && self != member.identity() || member.Version() > told
 	}
 	if r.URL.Path == messagesPath {
 		s.holders.remove(socketOf(r.Context()))

@@ -41,7 +41,7 @@ func offerIn(h http.Header) (offered format.Span) {
 	return offered
 }
 
-// Version is the cluster's as far as this side has heard, which a client does when it dials, and every 10 s.
+// Version is the cluster's as far as this side has heard, which a client does before a node that knows it answers any call.
 func (m *Member) Version() format.Version {
 	if m == nil {
 		return format.Earliest
@@ -56,7 +56,7 @@ func (m *Member) span() format.Span {
 	return m.spoken
 }
 
-// RaiseVersion takes the news that the cluster has reached a version. Sessions of clients that do not speak it go stale.
+// RaiseVersion takes the news that the cluster has reached a version. The sessions that it serves go stale.
 func (m *Member) RaiseVersion(reached format.Version) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -81,14 +81,26 @@ func (m *Member) follow(node identity, reached format.Version) error {
 	if node.cluster != "" && reached < m.span().Earliest {
 		return fmt.Errorf("%w: %w", ErrOtherRelease, m.span().TooEarly(reached))
 	}
-	if m != nil && m.isClient() && node.lineage != "" {
+	switch {
+	case m == nil || node.lineage == "":
+	case m.isClient():
 		m.RaiseVersion(reached)
+	default:
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.told.Store(max(m.told.Load(), uint32(reached)))
 	}
 	return nil
 }
 
-// Version is that of the pool's Member.
-func (p *Pool) Version() format.Version { return p.security.Member.Version() }
+// Version is that of the pool's Member, or a later one that a node has given to its calls.
+func (p *Pool) Version() format.Version {
+	m := p.security.Member
+	if m == nil {
+		return m.Version()
+	}
+	return max(m.Version(), format.Version(m.told.Load()))
+}
 
 // RaiseVersion is that of the pool's Member, if that is a client's.
 func (p *Pool) RaiseVersion(reached format.Version) {

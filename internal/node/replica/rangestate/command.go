@@ -114,11 +114,11 @@ const (
 	Unname
 	// Presplit gives the range a Plan, or ends the one that it has. Since version 6.
 	Presplit
-	// RaiseEra changes nothing. In the first range, its stamp is a new era. Since version 7, as are the next two.
+	// RaiseEra changes nothing. In the first range, its stamp is a new era. Since version 7.
 	RaiseEra
-	// Open brings the range an Opening.
+	// Open brings the range an Opening. Since version 7.
 	Open
-	// CloseListing closes the directory's fence.
+	// CloseListing closes the directory's fence. Since version 7.
 	CloseListing
 
 	endOfActions

@@ -48,7 +48,7 @@ type Opening struct {
 type Carried struct{ Era whereabouts.Stamp }
 
 // Closing is later than every era.
-const Closing whereabouts.Stamp = math.MaxUint64
+const Closing whereabouts.Stamp = math.MaxUint64 // Since version 7.
 
 // Adder says whose adds a write holds. The numbers are stored.
 type Adder uint8
