@@ -15,6 +15,8 @@ import (
 const (
 	// maxOffers bounds how often a share is offered, but for refusals.
 	maxOffers = 5
+	// A range that keeps closing may outrun every era. A direct write needs none, so points take a newer one only maxRenewals times.
+	maxRenewals = 2
 	// A write that runs out of time in over one of its spans in fewLate narrows the client's window. Fewer may be waiting for a range that is down.
 	fewLate = 8
 )
@@ -34,8 +36,8 @@ type offering struct {
 	// loaded means that its call has points, and era is theirs. No range passes an add of era zero, so such an offer only learns the era.
 	loaded bool
 	era    whereabouts.Stamp
-	// count is how many of its offers have been taken, or may have been.
-	count int
+	// count is how many of its offers have been taken, or may have been. So many of those with an era have had points that were stale.
+	count, stale int
 }
 
 // newOffers asks no permits by way of couriers. Those would double a write's trips, and the client's window does their job.
@@ -119,11 +121,15 @@ func (o *offers) Take(sh *Share, reply *protocol.GatherReply, path Path) {
 func (o *offers) takeOutcome(sh *Share, reply *protocol.GatherReply, path Path) {
 	own := &o.all[sh.Number]
 	var doubted []int
+	renews := own.stale < maxRenewals
+	if own.era != 0 && slices.ContainsFunc(reply.Unsaved, func(s protocol.Stretch) bool { return s.Fate == protocol.Stale }) {
+		own.stale++
+	}
 	for i := range o.Judge(sh, protocol.Again, reply) {
 		switch o.Fates[i] {
 		case protocol.Saved, protocol.Expired, protocol.Again, protocol.Alone:
 		case protocol.Stale:
-			if o.doubtOf(i) == 0 {
+			if renews && o.doubtOf(i) == 0 {
 				o.Fates[i] = protocol.Again
 			}
 		default:

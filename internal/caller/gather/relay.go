@@ -238,7 +238,7 @@ func (r *relay) settle(p ref, fate protocol.Fate) {
 		return
 	}
 	reply := r.gatherer.newReply()
-	reply.Unsaved, reply.Horizon, reply.Strained = p.unsaved(), p.horizon, r.took > r.Pace
+	reply.Unsaved, reply.Horizon, reply.Strained, reply.Reaches = p.unsaved(), p.horizon, r.took > r.Pace, p.overdue
 	if r.entries {
 		_ = reply.Listed.Set(atVersion7, protocol.EraStamp(p.listed))
 	}
