@@ -10,10 +10,10 @@ import (
 )
 
 // If every write called every gatherer, each gatherer's packets would grow with the whole cluster's writes, and with their repeats.
-// So in a large cluster a write hands all its requests to one courier. That makes one trip to each gatherer for all its writes, and a few more a beat for their sequels.
+// So in a large cluster a write hands all its requests to one courier. That makes one trip to each gatherer for all its writes.
 //
 // A courier decides nothing. To a sender it is only a network, which may delay a request or lose an answer.
-// It keeps the spare tickets for its next writes, since one sender has too few to have any in hand. See journal/couriers.md.
+// It tells new clients the era, which they could learn no sooner from a gatherer. See journal/couriers.md.
 
 const (
 	// tripLife bounds the time from a trip's first item to its last answer.
@@ -118,6 +118,9 @@ func (g *Gatherer) carry(item protocol.ParcelItem, answer func(*protocol.GatherR
 	case g.bytes+bytes > g.maxBytes, !item.Begun && g.bytes > g.maxBytes/2:
 		return Refuse(protocol.Overloaded, Behind)
 	}
+	if !item.Request.Era.IsZero() && len(item.Request.Batch) == 0 && g.sender.newestEra() != 0 { // a new client only wants the era
+		return g.newReply()
+	}
 	if reply := g.Former.FromStock(now, addr, &item); reply != nil {
 		return reply
 	}
@@ -128,6 +131,7 @@ func (g *Gatherer) carry(item protocol.ParcelItem, answer func(*protocol.GatherR
 	}
 	t, span := road.next, item.Request.Span
 	t.parcel.add(item, func(reply *protocol.GatherReply) {
+		g.sender.hearEra(reply)
 		g.Former.Stock(addr, span, reply)
 		answer(reply)
 	})

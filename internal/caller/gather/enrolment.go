@@ -216,7 +216,7 @@ func (e *enrolment) takeOwn(reply *protocol.GatherReply) {
 func (e *enrolment) hear(entries []string, fate protocol.Fate, reply *protocol.GatherReply) {
 	r, g := e.relay, e.relay.gatherer
 	fence, hasFence := reply.Listed.Get()
-	g.learnEra(whereabouts.Stamp(fence))
+	g.sender.learnEra(whereabouts.Stamp(fence))
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	listed := fate == protocol.Saved && hasFence

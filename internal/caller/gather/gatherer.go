@@ -42,9 +42,7 @@ type Gatherer struct {
 	run      func(Task)
 	maxBytes int
 	// full means that the machine has few cores to spare.
-	full atomic.Bool
-	// era is the newest that it knows.
-	era      atomic.Uint64
+	full     atomic.Bool
 	vouchers vouchers
 
 	mu     sync.Mutex

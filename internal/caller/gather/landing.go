@@ -40,7 +40,7 @@ func (f *flight) noteEnded(p *write.Piece, result *protocol.WriteResult, maybeSa
 		horizon = *result.Horizon
 	}
 	added, _ := result.Added.Get()
-	r.gatherer.learnEra(added.Era)
+	r.gatherer.sender.learnEra(added.Era)
 	leftOut := slices.Concat(added.Back, result.Unregistered)
 	slices.Sort(leftOut)
 	saved := func(point ref) { r.settle(point, protocol.Saved) }
@@ -89,7 +89,7 @@ func (f *flight) TakeRefusal(p *write.Piece, result *protocol.WriteResult) bool 
 		}
 	case protocol.OldEra:
 		added, _ := result.Added.Get()
-		f.relay.gatherer.learnEra(added.Era)
+		f.relay.gatherer.sender.learnEra(added.Era)
 		f.relay.leastEra = max(f.relay.leastEra, added.Era)
 	case protocol.Invalid, protocol.Restoring, protocol.Fenced, protocol.Undecided, protocol.Unregistered, protocol.Differs:
 	default:

@@ -17,7 +17,7 @@ const (
 	maxOffers = 5
 	// A range that keeps closing may outrun every era. A direct write needs none, so points take a newer one only maxRenewals times.
 	maxRenewals = 2
-	// A write that runs out of time in over one of its spans in fewLate narrows the client's window. Fewer may be waiting for a range that is down.
+	// A write that runs out of time in over one of its spans in fewLate narrows the client's window. Fewer may be waiting for a range that is down, unless one was refused for load.
 	fewLate = 8
 )
 
@@ -38,13 +38,14 @@ type offering struct {
 	era    whereabouts.Stamp
 	// count is how many of its offers have been taken, or may have been. So many of those with an era have had points that were stale.
 	count, stale int
+	// failed counts the times that a gatherer has left it in doubt.
+	failed int
 }
 
-// newOffers asks no permits by way of couriers. Those would double a write's trips, and the client's window does their job.
 func newOffers(d *Dispatch) *offers {
 	o := &offers{Dispatch: d, all: make([]offering, len(d.Shares))}
 	for _, sh := range d.Shares {
-		o.all[sh.Number].permitted = d.Carried || d.PassSuspects(sh) && d.sender.permits.take(d.Now, sh.Gatherers[0], d.Pace)
+		o.all[sh.Number].permitted = !d.Carried && d.PassSuspects(sh) && d.sender.permits.take(d.Now, sh.Gatherers[0], d.Pace)
 	}
 	return o
 }
@@ -58,8 +59,7 @@ func (o *offers) Step(maySend bool) (over bool) {
 		return false
 	}
 	o.Listen(o, maySend)
-	// Nothing is offered while a gatherer is too busy, so that an overload refuses whole writes.
-	o.Begun = o.Begun || !slices.ContainsFunc(o.Shares, func(sh *Share) bool { return !o.all[sh.Number].permitted && o.AwaitsLeave(sh) })
+	o.Begun = o.Begun || o.mayBegin()
 	for _, sh := range o.Shares {
 		if maySend && o.IsDue(sh) {
 			o.send(sh)
@@ -70,6 +70,15 @@ func (o *offers) Step(maySend bool) (over bool) {
 	}
 	o.Rounds.SetParts(o.left())
 	return true
+}
+
+// mayBegin offers nothing while a gatherer is too busy, so that an overload refuses whole writes.
+// By way of couriers, permits would double a write's trips. The client's window does their job, and only one that knows no era asks first.
+func (o *offers) mayBegin() bool {
+	if o.Carried {
+		return o.sender.newestEra() != 0 || slices.ContainsFunc(o.all, func(own offering) bool { return own.permitted })
+	}
+	return !slices.ContainsFunc(o.Shares, func(sh *Share) bool { return !o.all[sh.Number].permitted && o.AwaitsLeave(sh) })
 }
 
 func (o *offers) send(sh *Share) {
@@ -85,7 +94,7 @@ func (o *offers) send(sh *Share) {
 	own.era, own.loaded = o.eraFor(sh), o.Begun
 	o.Rounds.Fail(request.Era.Set(o.Router, protocol.EraStamp(own.era)))
 	if o.Rounds.Failure == nil && (!own.loaded || o.Load(request, sh, protocol.Again)) {
-		o.Ask(sh, request, own.count == 0)
+		o.Ask(sh, request, own.loaded && own.count == 0)
 	}
 }
 
@@ -151,16 +160,19 @@ func (o *offers) takeOutcome(sh *Share, reply *protocol.GatherReply, path Path) 
 // nextStep says whether so many Doubted points are offered Again, and then chooses their gatherer, or go Alone.
 //
 // In a large cluster a gatherer that fails leaves hundreds of senders in doubt, and their calls would overwhelm its ranges' leaders.
-// A sender may do better for itself only if the points are few, and their gatherer lives but has not reached their ranges.
+// A sender may do better for itself only if the points are few, and their gatherer lives but has not reached their ranges, or is the second to fail.
 func (o *offers) nextStep(sh *Share, points int, reply *protocol.GatherReply, path Path) protocol.Fate {
-	switch onlyLost := !reply.Gone && slices.Equal(reply.Unsaved, DoubtAll().Unsaved); {
-	case path == CourierLost, reply.Reaches, onlyLost && sh.HasCourier():
-		return protocol.Again
-	case sh.HasCourier() && (reply.Gone || points >= ManyPieces):
-		sh.PassOver()
+	own := &o.all[sh.Number]
+	if path == CourierLost || reply.Reaches {
 		return protocol.Again
 	}
-	return protocol.Alone
+	if own.failed++; !sh.HasCourier() || points < ManyPieces && (!reply.Gone || own.failed > 1) {
+		return protocol.Alone
+	}
+	if reply.Gone || !slices.Equal(reply.Unsaved, DoubtAll().Unsaved) { // or else only a trip was lost
+		sh.PassOver()
+	}
+	return protocol.Again
 }
 
 func (o *offers) doubtOf(i int) whereabouts.Stamp {
@@ -195,7 +207,8 @@ func (o *offers) MaybeSaved() bool { return o.doubts != nil || o.AwaitsOutcome()
 // Close implements Stage.
 func (o *offers) Close() {
 	if o.Passage != nil {
-		o.Passage.Failed = o.Now >= o.Deadline && len(o.Shares) > max(len(o.all)/fewLate, 1)
+		refused := slices.ContainsFunc(o.Shares, func(sh *Share) bool { return sh.Refusals > 0 })
+		o.Passage.Failed = o.Now >= o.Deadline && (refused || len(o.Shares) > max(len(o.all)/fewLate, 1))
 	}
 	o.Dispatch.Close()
 }

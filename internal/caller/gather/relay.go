@@ -136,14 +136,8 @@ func (g *Gatherer) admit(now time.Duration, way lane, item *protocol.ParcelItem,
 
 func (g *Gatherer) newReply() *protocol.GatherReply {
 	reply := new(protocol.GatherReply)
-	_ = reply.Era.Set(atVersion7, protocol.EraStamp(g.era.Load()))
+	_ = reply.Era.Set(atVersion7, protocol.EraStamp(g.sender.newestEra()))
 	return reply
-}
-
-func (g *Gatherer) learnEra(era whereabouts.Stamp) {
-	for known := g.era.Load(); uint64(era) > known && !g.era.CompareAndSwap(known, uint64(era)); {
-		known = g.era.Load()
-	}
 }
 
 // take needs mu, as do all the relay's methods.

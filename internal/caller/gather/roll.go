@@ -49,7 +49,7 @@ func (f *flight) noteListed(p *write.Piece, result *protocol.WriteResult) {
 		f.unloadAll(p, r.turnBack)
 		return
 	}
-	r.gatherer.learnEra(fence.Era)
+	r.gatherer.sender.learnEra(fence.Era)
 	if roll.fence = max(roll.fence, fence.Era); len(roll.familiar) == 0 {
 		roll.lookAt = f.Now + flow.Late
 	}

@@ -28,7 +28,7 @@ type Sender struct {
 	permits   permits
 	throttle  throttle
 	patience  patience
-	// era is the newest that a gatherer has told of.
+	// era is the newest that it has heard of. A node shares it with its Gatherer.
 	era atomic.Uint64
 	// consignments.mu may be held while the router is used.
 	consignments consignments
@@ -62,8 +62,12 @@ func (c *Sender) begin(d *Dispatch) write.Stage {
 func (c *Sender) newestEra() whereabouts.Stamp { return whereabouts.Stamp(c.era.Load()) }
 
 func (c *Sender) hearEra(reply *protocol.GatherReply) {
-	heard, _ := reply.Era.Get()
-	for known := c.era.Load(); known < uint64(heard) && !c.era.CompareAndSwap(known, uint64(heard)); {
+	era, _ := reply.Era.Get()
+	c.learnEra(whereabouts.Stamp(era))
+}
+
+func (c *Sender) learnEra(era whereabouts.Stamp) {
+	for known := c.era.Load(); known < uint64(era) && !c.era.CompareAndSwap(known, uint64(era)); {
 		known = c.era.Load()
 	}
 }

@@ -13,7 +13,6 @@ import (
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/whereabouts"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -193,12 +192,16 @@ func TestAnOfferThatIsRepeatedByAnotherCourierTakesEffectOnce(t *testing.T) {
 					}
 					w.call(addr, x)
 				}
-				c.write(points, w.complain)
+				c.write(points, func(err error) {
+					if w.usesTickets() || !errors.Is(err, route.ErrUnknown) { // its points have been corrected
+						w.complain(err)
+					}
+				})
 				w.until("the wave is saved", func() bool { return answered })
 				w.complain(w.read())
 				w.runFor(wait)
 				w.complain(w.write(w.newClient(), points))
-				if w.complain(w.read()); wait == 0 {
+				if w.complain(w.read()); wait == 0 && w.usesTickets() {
 					w.weather.intercept = func(_ *machine, x *exchange) bool { w.forbidSenders(x); return false }
 				}
 				c.within = nil
@@ -383,20 +386,21 @@ func TestANewGathererHasTimeToConnect(t *testing.T) {
 	})
 }
 
-// No ticket knows of the new range. Nearly every write of a large cluster has a point there, and a new gatherer's ranges are all such.
-func TestKnownBugASplitSendsItsWaveRoundAgain(t *testing.T) {
-	t.Parallel()
-	var symptom error
-	if _, err := play(1, nil, func(w *world) {
-		w.stage(rememberAll)
+
+// Nearly every write of a large cluster has a point in a new range, and a new gatherer's ranges are all such.
+func TestASplitSendsNoOfferRoundAgain(t *testing.T) {
+	byRelay.tell(t, rememberAll, func(w *world) {
 		w.beginCarrying(1)
-		before := w.counts["offers to come again"]
+		offers := 0
 		w.splitAt(pointsRange, keys.Feeders("3", "3").Start)
-		if w.complain(w.write(w.newClient(), w.spread())); w.counts["offers to come again"] > before {
-			symptom = errors.New("a write of known meters was offered twice")
+		w.weather.intercept = func(_ *machine, x *exchange) bool {
+			if w.forbidSenders(x); isTrip(x) && carriesPoints(x.method, x.request) {
+				offers++
+			}
+			return false
 		}
-	}); err != nil {
-		t.Fatal(err)
-	}
-	knownbug.Shows(t, symptom)
+		if w.complain(w.write(w.newClient(), w.spread())); offers != 1 {
+			w.failf("a write of known meters was offered %d times", offers)
+		}
+	})
 }

@@ -245,6 +245,7 @@ func TestAWaveWaitsForNoTicket(t *testing.T) {
 	})
 }
 
+// The relay cannot tell such a write whether its points came before a correction or a delete of theirs, and it then ends as unknown.
 func TestAWriteThatHearsNothingOfItsWaveTakesEffectOnce(t *testing.T) {
 	for name, between := range map[string]func(*world, []point){
 		"nothing":      func(*world, []point) {},
@@ -285,7 +286,11 @@ func TestAWriteThatHearsNothingOfItsWaveTakesEffectOnce(t *testing.T) {
 				offer.broken(route.Broken)
 				w.until("the write ends", func() bool { return !c.busy })
 				w.readOften()
-				w.complain(outcome)
+				if w.usesTickets() || name == "nothing" || name == "other points" {
+					w.complain(outcome)
+				} else if !errors.Is(outcome, route.ErrUnknown) {
+					w.failf("the write ends with %v", outcome)
+				}
 			})
 		})
 	}

@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"meterline/internal/caller/gather"
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/route/routetest"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -36,19 +38,28 @@ var listingBugs = []plantedBug{
 	},
 }
 
-// hasty returns a client that gives each write up at its second call with points, as one does whose time runs out before a sequel.
-func (w *world) hasty() *client {
-	c := w.newClient()
-	c.giveUpAt(2, func(*exchange) {}, w.call)
-	return c
-}
 
 // registerInVain has the first write of some meters given up once they are registered.
 func (w *world) registerInVain(points []point) {
-	if w.write(w.hasty(), points) == nil {
+	w.giveUpRegistered(points)
+	w.runFor(4 * time.Second) // until no older ticket is in hand
+}
+
+// giveUpRegistered is that with no wait. With tickets the write ends before its sequel. A relay needs none, so its pieces are lost once it vouches.
+func (w *world) giveUpRegistered(points []point) {
+	c, usual := w.newClient(), w.weather.intercept
+	c.giveUpAt(2, func(*exchange) {}, w.call)
+	w.weather.intercept = func(to *machine, x *exchange) bool {
+		vouches := x.method == protocol.MethodWrite && !routetest.Decode[protocol.WriteRequest](x.request).Pieces[0].Vouched.IsZero()
+		return vouches && !w.usesTickets() || usual != nil && usual(to, x)
+	}
+	if w.write(c, points) == nil {
 		w.failf("the story is stuck before a registered write is given up")
 	}
-	w.runFor(4 * time.Second) // until no older ticket is in hand
+	if !w.usesTickets() {
+		w.runFor(gather.WaveLife)
+	}
+	w.weather.intercept = usual
 }
 
 func TestARepeatRegistersNoMeterAgain(t *testing.T) {
@@ -78,9 +89,7 @@ func TestAnAbandonedOfferCrossesNoDeleteByAnothersRegistration(t *testing.T) {
 		w.hireAdmin()
 		held := w.abandonOffer(w.readingOf("1", "77"))
 		w.deleteMeter("77")
-		if w.write(w.hasty(), slices.Concat(w.readingOf("1", "76"), w.readingOf("1", "77"))) == nil {
-			w.failf("the story is stuck before a registered write is given up")
-		}
+		w.giveUpRegistered(slices.Concat(w.readingOf("1", "76"), w.readingOf("1", "77")))
 		w.deliverLate(held)
 		w.runFor(time.Second)
 		w.readOften()
