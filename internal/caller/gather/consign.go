@@ -135,6 +135,9 @@ func (d *Dispatch) takeCarried(c *consignment, sh *Share, reply *protocol.Gather
 		d.taker.Take(sh, reply, CourierLost)
 		return
 	}
+	if at := slices.Index(crew.couriers, sh.Gatherers[0]); at >= 0 && reply.Gone { // it would be as silent a courier
+		crew.couriers = append(slices.Delete(crew.couriers, at, at+1), sh.Gatherers[0])
+	}
 	if reply.Fault.Code == protocol.Unavailable {
 		sh.unreached = true
 		d.Router.Shun(d.Now, sh.Gatherers[0])
