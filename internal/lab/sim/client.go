@@ -43,6 +43,8 @@ type client struct {
 	// answer is that of its last query.
 	answer []reading
 	busy   bool
+	// contested says that its last write was left in doubt, and had a point that was corrected or deleted.
+	contested bool
 	// active is set while it works. naps counts its pauses, so that a pause can be cut short.
 	active bool
 	naps   int
@@ -352,10 +354,8 @@ func (c *client) write(points []point, then func(error)) {
 			if w.counts["writes unknown"]++; strings.Contains(err.Error(), "no longer knows") {
 				w.failf("a gathered write has no outcome: %v", err)
 			}
-			if leftInDoubt(err) && !w.lossAccepted && !w.ledger.contests(attempt) {
-				w.failf("a gathered write has no outcome, though nobody has corrected or deleted its points: %v", err)
-			}
 		}
+		c.contested = leftInDoubt(err) && w.checkDoubt(attempt, err)
 		then(err)
 	})
 }

@@ -29,6 +29,24 @@ func (l *ledger) contests(a attempt) bool {
 	return slices.ContainsFunc(a.values, func(value float64) bool { return l.disturbed(value, a.began) })
 }
 
+// checkDoubt takes a write that was left in doubt, and reports whether that is no loss of service if a carrier has failed.
+// A range cannot tell a delete of the same keys that ended before the offer from one that came after it, unless the sender knew of a later era.
+func (w *world) checkDoubt(a attempt, err error) (contested bool) {
+	switch {
+	case w.ledger.contests(a):
+		return true
+	case slices.ContainsFunc(a.values, w.ledger.everSelected):
+		w.counts["writes left in doubt by an earlier delete"]++
+	case !w.lossAccepted:
+		w.failf("a gathered write has no outcome, though nobody has corrected or deleted its points: %v", err)
+	}
+	return false
+}
+
+func (l *ledger) everSelected(value float64) bool {
+	return slices.ContainsFunc(l.erasures, func(x *erasure) bool { return x.selects(l.values[int(value)].entry) })
+}
+
 // carriage is a call that has brought points to a process.
 type carriage struct {
 	to      *machine

@@ -55,8 +55,8 @@ func (w *world) tryService(when string) error {
 	write := func(then func(error)) { writer.write(points, then) }
 	short := w.shortOfKeepers()
 	saved := call(write)
-	// The client has checked that one of its points has another value, or was deleted. Each of two seats that are down may do this once.
-	for tries := 0; tries < 2 && leftInDoubt(saved) && w.carrierFailedSince(began); tries++ {
+	// Each of two machines that are down may do this once.
+	for tries := 0; tries < 2 && writer.contested && w.carrierFailedSince(began); tries++ {
 		w.counts["corrections left in doubt by a failed carrier"]++
 		saved = call(write)
 	}
