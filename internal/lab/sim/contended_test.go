@@ -10,9 +10,9 @@ import (
 	"meterline/internal/wire/protocol"
 )
 
-// A rival corrects the key just before each wave reaches the leader.
+// A rival corrects the key just before each wave reaches the leader. A relay leaves it to its sender after the first.
 func TestAContendedKeyGoesRoundOnlyTwoWaves(t *testing.T) {
-	byTickets.tell(t, rememberAll, func(w *world) {
+	bothPaths.tell(t, rememberAll, func(w *world) {
 		rival := w.newClient()
 		w.beginGathering()
 		sender, points, waves := w.newClient(), w.spread(), 0
@@ -29,7 +29,7 @@ func TestAContendedKeyGoesRoundOnlyTwoWaves(t *testing.T) {
 			})
 			return true
 		}
-		if w.complain(w.write(sender, points)); waves != 2 {
+		if w.complain(w.write(sender, points)); waves != map[bool]int{true: 2, false: 1}[w.usesTickets()] {
 			w.failf("it went round %d waves", waves)
 		}
 	})

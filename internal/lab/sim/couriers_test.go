@@ -256,7 +256,7 @@ func TestAGatherersSuccessorSettlesEachOfItsOffers(t *testing.T) {
 
 // Its first attempt is never answered, and its second finds a new meter.
 func TestAGathererThatReachesARangeRecallsForItsSenders(t *testing.T) {
-	byTickets.carried(t, 1, func(w *world) {
+	bothPaths.carried(t, 1, func(w *world) {
 		broken := false
 		w.weather.intercept = func(_ *machine, x *exchange) bool {
 			if w.forbidSenders(x); broken || x.method != protocol.MethodWrite {
@@ -266,7 +266,7 @@ func TestAGathererThatReachesARangeRecallsForItsSenders(t *testing.T) {
 			x.later(func() { x.broken(route.Broken) })
 			return true
 		}
-		if w.complain(w.write(w.newClient(), w.readingOf("1", "77"))); w.counts["offers in doubt"] == 0 {
+		if w.complain(w.write(w.newClient(), w.readingOf("1", "77"))); w.usesTickets() && w.counts["offers in doubt"] == 0 {
 			w.failf("the story is stuck before an offer is doubted")
 		}
 		w.readOften()

@@ -34,7 +34,9 @@ func (w *world) enlarge(plan *protocol.GatherPlan) {
 	if plan == nil {
 		return
 	}
-	plan.Pace = cmp.Or(w.wavePace, plan.Pace)
+	if plan.Pace = cmp.Or(w.wavePace, plan.Pace); w.editPlan != nil && len(plan.Spans) > 0 {
+		w.editPlan(plan)
+	}
 	var crew []string
 	for _, m := range w.machines[:min(w.couriers, len(w.machines))] {
 		crew = append(crew, m.self.Addr)

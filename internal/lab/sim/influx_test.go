@@ -14,10 +14,10 @@ import (
 	"meterline/internal/wire/protocol"
 )
 
-// tellInflux has a gatherer whose directory takes so long over the many new meters of each write that begin starts.
-func tellInflux(t *testing.T, story func(w *world, begin func(delay time.Duration))) {
+// influx has a gatherer whose directory takes so long over the many new meters of each write that begin starts.
+func (p paths) influx(t *testing.T, story func(w *world, begin func(delay time.Duration))) {
 	t.Helper()
-	byTickets.tell(t, calm, func(w *world) {
+	p.tell(t, calm, func(w *world) {
 		w.beginGathering()
 		w.complain(w.write(w.newClient(), append(w.spread(), w.readingOf("1", "first")...)))
 		var delay time.Duration
@@ -50,7 +50,7 @@ func listsMany(x *exchange) bool {
 }
 
 func TestAWriteThatAnInfluxKeptWaitingDoesNotBeginLate(t *testing.T) {
-	tellInflux(t, func(w *world, begin func(time.Duration)) {
+	byTickets.influx(t, func(w *world, begin func(time.Duration)) {
 		begin(600 * time.Millisecond)
 		w.runFor(500 * time.Millisecond)
 		begin(2500 * time.Millisecond)
@@ -62,7 +62,7 @@ func TestAWriteThatAnInfluxKeptWaitingDoesNotBeginLate(t *testing.T) {
 }
 
 func TestNewMetersThatWaitForASilentDirectoryAreNoInflux(t *testing.T) {
-	tellInflux(t, func(w *world, begin func(time.Duration)) {
+	bothPaths.influx(t, func(w *world, begin func(time.Duration)) {
 		w.runFor(2 * time.Second)
 		for range 4 {
 			begin(time.Hour)

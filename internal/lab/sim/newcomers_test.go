@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"testing"
 
@@ -76,8 +77,9 @@ func listsMeter(x *exchange, meter string) bool {
 	})
 }
 
+// With a relay, not even that one does.
 func TestOnlyTheSenderOfANewMeterComesAgain(t *testing.T) {
-	byTickets.carried(t, 1, func(w *world) {
+	bothPaths.carried(t, 1, func(w *world) {
 		// The directory is slow, so that the rest are answered first.
 		delayed := false
 		w.weather.intercept = func(to *machine, x *exchange) bool {
@@ -91,7 +93,7 @@ func TestOnlyTheSenderOfANewMeterComesAgain(t *testing.T) {
 		for _, err := range w.writeTogether(nil, w.spread(), append(w.spread(), w.readingOf("1", "77")...), w.spread(), w.spread()) {
 			w.complain(err)
 		}
-		if again := w.counts["offers to come again"] - before; again != 1 {
+		if again := w.counts["offers to come again"] - before; again > 1 || (again == 1) != w.usesTickets() {
 			w.failf("%d offers came again", again)
 		}
 		w.readOften()
@@ -111,6 +113,37 @@ func TestOnlyTheSendersOfContendedKeysComeAgain(t *testing.T) {
 			}
 		}
 		w.failf("the story is stuck before all offers share a wave")
+	})
+}
+
+// Two give one key two values, and a third corrects another.
+func TestARelaySendsBackOnlyContendedKeys(t *testing.T) {
+	byRelay.tell(t, rememberAll, func(w *world) {
+		w.beginCarrying(1)
+		points := w.spread()
+		w.complain(w.write(w.newClient(), points[1:2]))
+		all := [][]point{points[:1], points[:1], append(w.spread()[2:], points[1])}
+		for range 8 {
+			all = append(all, w.spread()[2:])
+		}
+		direct := map[uint64]int{}
+		w.weather.intercept = func(_ *machine, x *exchange) bool {
+			if x.method != protocol.MethodWrite {
+				return false
+			}
+			if request := routetest.Decode[protocol.WriteRequest](x.request); request.Nodes > 0 && len(request.Pieces[0].Batch) > 0 {
+				direct[request.Writer] = batch.Batch(request.Pieces[0].Batch).Len()
+			}
+			return false
+		}
+		for _, err := range w.writeTogether(nil, all...) {
+			w.complain(err)
+		}
+		if sizes := slices.Collect(maps.Values(direct)); !slices.Equal(sizes, []int{1, 1}) {
+			w.failf("senders have taken so many points to the range: %v", sizes)
+		}
+		w.complain(w.write(w.newClient(), points[:2])) // reads are judged as if a key had one writer at a time
+		w.readOften()
 	})
 }
 

@@ -57,6 +57,8 @@ type world struct {
 	skipping bool
 	// hidesRollbacks keeps partners from exposing an old disk, as when it is only a moment old. The promises must hold without that.
 	hidesRollbacks bool
+	// editPlan, if set, may change each plan for gathering.
+	editPlan func(*protocol.GatherPlan)
 	// idle is the share of its cores that each gatherer is told it has to spare.
 	idle float64
 	// copiesNoFolder has every old disk rolled back in place, where its own node cannot notice that.
