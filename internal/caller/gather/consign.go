@@ -65,14 +65,14 @@ func (s *Sender) crewsFor(now time.Duration, plan *protocol.GatherPlan, points i
 	return crews
 }
 
-// suspectsLast lists addrs round from a position.
+// suspectsLast lists addrs round from a position. It leaves out those that have failed a call, and no Hello since: each would cost a second, and leave a doubt.
 func (s *Sender) suspectsLast(now time.Duration, addrs []string, first int) []string {
 	var sound, suspects []string
 	for i := range addrs {
-		if addr := addrs[(first+i)%len(addrs)]; s.router.Avoids(now, addr) {
-			suspects = append(suspects, addr)
-		} else {
+		if addr := addrs[(first+i)%len(addrs)]; !s.router.Avoids(now, addr) {
 			sound = append(sound, addr)
+		} else if !s.router.AvoidsGatherer(now, addr, protocol.MaxWavePace) {
+			suspects = append(suspects, addr)
 		}
 	}
 	return append(sound, suspects...)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"meterline/internal/caller/route"
 	"meterline/internal/lab/knownbug"
 	"meterline/internal/wire/protocol"
 )
@@ -58,4 +59,25 @@ func (w *world) timeBesidePauses(silent int, strikes func(*exchange) bool) time.
 		w.failf("the story is stuck before %d machines are paused", silent)
 	}
 	return w.now - began
+}
+
+
+func TestCouriersThatHaveFallenSilentDelayNoLaterWrite(t *testing.T) {
+	bothPaths.carried(t, 2, func(w *world) {
+		c, silent := w.newClient(), w.machines[:2]
+		c.timeout = time.Minute
+		for _, m := range silent {
+			m.paused = true
+		}
+		w.complain(w.write(c, w.spread()))
+		c.detains = func(call *route.Call) bool {
+			if call.Method == protocol.MethodParcel {
+				w.failf("a later write has called a silent courier")
+			}
+			return false
+		}
+		for range 5 {
+			w.complain(w.write(c, w.spread()))
+		}
+	})
 }
