@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"meterline/internal/base/flow"
+	"meterline/internal/caller/gather"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/points/declared"
@@ -38,7 +39,15 @@ var senderBugs = []plantedBug{
 	},
 	{
 		name: "take permits from a relay that is behind", file: "caller/gather/offer.go", old: "&& !reply.Strained {",
-		new: "&& (BUG || !reply.Strained) {", story: "TestAGathererThatIsBehindIsAskedFirst",
+		new: "&& (BUG || !reply.Strained) {", story: "TestAWriteOffersNothingWhileOneOfItsGatherersIsBehind",
+	},
+	{
+		name: "offer some shares while another is refused", file: "caller/gather/offer.go", old: "o.Begun || o.mayBegin()",
+		new: "o.Begun || BUG || o.mayBegin()", story: "TestAWriteOffersNothingWhileOneOfItsGatherersIsBehind",
+	},
+	{
+		name: "call a courier that has failed", file: "caller/gather/consign.go", old: "} else if !s.router.AvoidsGatherer(",
+		new: "} else if BUG || !s.router.AvoidsGatherer(", story: "TestCouriersThatHaveFallenSilentDelayNoLaterWrite",
 	},
 	{
 		name: "begin every relayed write in an overload", file: "caller/gather/offer.go", old: "o.Passage.Failed = o.Now",
@@ -180,6 +189,51 @@ func TestADoubtInOneSpanStopsNoCorrectionInAnother(t *testing.T) {
 		}
 		w.complain(w.write(c, slices.Concat(fresh, corrected)))
 		w.readOften()
+	})
+}
+
+// Until it says so, each of its answers stands for the next permit.
+func TestAWriteOffersNothingWhileOneOfItsGatherersIsBehind(t *testing.T) {
+	byRelay.tell(t, calm, func(w *world) {
+		w.cutPlansAt(keys.Feeders("3", "3").Start)
+		w.beginGathering()
+		c, asked, strained, behind := w.newClient(), false, false, false
+		points := func() []point { return slices.Concat(w.readingOf("1", "77"), w.readingOf("4", "78")) }
+		w.weather.intercept = func(_ *machine, x *exchange) bool {
+			asks := x.method == protocol.MethodWave
+			if asked = asked || asks; behind && carriesPoints(x.method, x.request) {
+				w.failf("a part of a refused write was offered")
+			}
+			if deliver := x.deliver; x.method == protocol.MethodGather && strained {
+				x.deliver = func(frame []byte, report flow.Report) {
+					reply := routetest.Decode[protocol.GatherReply](frame)
+					reply.Strained = true
+					deliver(routetest.Encode(reply), report)
+				}
+			}
+			refused := asks && behind && itemsOf(x.method, x.request)[0].Request.Span.Start != keys.Everything.Start
+			if refused {
+				x.arrived = w.now
+				x.answer(gather.Refuse(protocol.Overloaded, gather.Behind))
+			}
+			return refused
+		}
+		var first error
+		c.write(points(), func(err error) {
+			first, asked, strained = err, false, true
+			w.after(0, func() {
+				c.write(points(), func(err error) {
+					if w.complain(errors.Join(first, err)); asked {
+						w.failf("a write has asked for a permit just after an answer")
+					}
+					behind = true
+					w.after(0, func() { c.write(points(), func(err error) { first = err }) })
+				})
+			})
+		})
+		if w.runFor(2 * writeTimeout); !errors.Is(first, route.ErrRefused) {
+			w.failf("the write ends with %v", first)
+		}
 	})
 }
 

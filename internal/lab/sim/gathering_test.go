@@ -106,7 +106,7 @@ var gatheringBugs = []plantedBug{
 	},
 	{
 		name: "give spare tickets while behind", file: "caller/gather/tickets/gatherer.go", old: "hasRoom := at.behind == 0",
-		new: "hasRoom := (BUG || at.behind == 0)", story: "TestAGathererThatIsBehindIsAskedFirst",
+		new: "hasRoom := (BUG || at.behind == 0)", story: "TestAGathererThatIsBehindGivesNoSpareTicket",
 	},
 	{
 		name: "keep the beat for slow ranges", file: "caller/gather/tickets/pacing.go", old: "for 2*period <=",
@@ -466,9 +466,9 @@ func TestAFirstCallInALargeClusterMayBeSlow(t *testing.T) {
 	})
 }
 
-// A spare ticket or permit would take its holder's next write past the refusal.
-func TestAGathererThatIsBehindIsAskedFirst(t *testing.T) {
-	bothPaths.atTheBeat(t, func(w *world) {
+// A spare would take its holder's next write past the refusal.
+func TestAGathererThatIsBehindGivesNoSpareTicket(t *testing.T) {
+	byTickets.atTheBeat(t, func(w *world) {
 		leader, c, asked := w.settled(pointsRange).leader, w.newClient(), false
 		w.weather.intercept = func(to *machine, x *exchange) bool {
 			if asked = asked || x.method == protocol.MethodWave; x.method != protocol.MethodWrite {
@@ -491,7 +491,7 @@ func TestAGathererThatIsBehindIsAskedFirst(t *testing.T) {
 			_ = w.write(c, w.spread()) // it may be refused
 		}
 		if !asked {
-			w.failf("no write asked first")
+			w.failf("every write had a spare ticket")
 		}
 	})
 }
