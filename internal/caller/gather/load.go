@@ -25,7 +25,9 @@ type load struct {
 	ready, left int
 	// overdue means that its time is up, so that no point may wait again.
 	overdue bool
-	horizon int64
+	// abandoned means that a point in doubt has been given up for its range's silence.
+	abandoned bool
+	horizon   int64
 	// listed is the greatest fence that its entries have met.
 	listed whereabouts.Stamp
 	answer func(*protocol.GatherReply)
@@ -83,9 +85,12 @@ func (l *load) board(refs []ref) []ref {
 	return refs
 }
 
-// unsaved is for when all points have their fates.
+// unsaved calls Again the points that have no fate yet, which only entries may be.
 func (l *load) unsaved() (stretches []protocol.Stretch) {
 	for position, p := range l.points {
+		if p.stage != settled {
+			p.fate = protocol.Again
+		}
 		switch i, last := uint32(position), len(stretches)-1; {
 		case p.fate == protocol.Saved:
 		case last >= 0 && stretches[last].To == i && stretches[last].Fate == p.fate:
