@@ -198,6 +198,7 @@ func TestAFirstRangeThatIsDownStopsNoDeleteByMeterAndNoWrite(t *testing.T) {
 
 func TestRangesThatKeepClosingCostTheFirstRangeLittle(t *testing.T) {
 	tellOfOneReading(t, declared.IDsPerFeeder, func(s *oneReading) {
+		s.awaitOpening()
 		raised := s.counts["eras raised"]
 		if s.runFor(20 * time.Second); s.counts["eras raised"] != raised {
 			s.failf("an idle cluster has raised the era")

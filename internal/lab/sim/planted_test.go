@@ -21,6 +21,8 @@ import (
 // plantedBug replaces a piece of a file. In the new text, BUG is true when it is switched on.
 type plantedBug struct {
 	name, file, old, new string
+	// also has the other edits of a bug that several checks would each stop.
+	also []plantedBug
 	// story must catch it, if storms seldom do. Otherwise one of the first seeds must.
 	story string
 	// seeds, if set, must catch it too: those of TestSeeds or TestErasingSeeds, and no others.
@@ -33,7 +35,7 @@ type plantedBug struct {
 	unchecked bool
 }
 
-var plantedBugs = slices.Concat(admissionBugs, namingBugs, pinBugs, sheddingBugs, ageBugs, windowBugs, sightingBugs, offerBugs, placementBugs, patienceBugs, shutdownBugs, orderingBugs, turnBugs, idsBugs, boundBugs, influxBugs, gatheringBugs, courierBugs, planBugs, rowBugs, districtBugs, stayBugs, invalidBugs, storedFigureBugs, changeBugs, backupBugs, bookBugs, probeBugs, upgradeBugs, conversionBugs, membershipBugs, spacingBugs, newcomerBugs, listingBugs, legacyBugs, otherBugs)
+var plantedBugs = slices.Concat(admissionBugs, namingBugs, pinBugs, sheddingBugs, ageBugs, windowBugs, sightingBugs, offerBugs, placementBugs, patienceBugs, shutdownBugs, orderingBugs, turnBugs, idsBugs, boundBugs, influxBugs, gatheringBugs, relayBugs, courierBugs, planBugs, rowBugs, districtBugs, stayBugs, invalidBugs, storedFigureBugs, changeBugs, backupBugs, bookBugs, probeBugs, upgradeBugs, conversionBugs, membershipBugs, spacingBugs, newcomerBugs, listingBugs, legacyBugs, otherBugs)
 
 var otherBugs = []plantedBug{
 	{
@@ -517,6 +519,10 @@ func plantAll(t *testing.T) map[string]string {
 	must(t, err)
 	sources, sites := map[string]string{}, slices.Clone(plantedBugs)
 	for _, bug := range plantedBugs {
+		for _, site := range bug.also {
+			site.name = bug.name
+			sites = append(sites, site)
+		}
 		if bug.unchecked {
 			sites = append(sites,
 				plantedBug{name: bug.name, file: "caller/query/check.go", old: "if f := s.filing; f != nil &&", new: "if f := s.filing; f != nil && !BUG &&"},
