@@ -11,8 +11,8 @@ var orderingBugs = []plantedBug{
 		new: "(BUG && p.BeganBy >= t.first || t.mayPrecede(p, later))", story: "TestACorrectionTakesNoValueFromAnAbandonedWrite", seeds: plainSeeds,
 	},
 	{
-		name: "let in a first write whose meter has come since", file: "node/replica/overtaken.go", old: "Unlisted: ",
-		new: "Unlisted: !BUG && ", story: "TestAMetersAbandonedFirstWriteCrossesNoDeleteByMeter", seeds: erasingSeeds,
+		name: "let in a first write whose meter has come since", file: "node/replica/overtaken.go", old: "p.Unlisted = ",
+		new: "p.Unlisted = !BUG && ", story: "TestAMetersAbandonedFirstWriteCrossesNoDeleteByMeter", seeds: erasingSeeds,
 	},
 	{
 		name: "let a write void no ticket", file: "node/replica/write.go", old: "s.leader.deletes.NoteWrite(w.forDeletes())",
