@@ -11,6 +11,7 @@ import (
 
 	"meterline/internal/base/flow"
 	"meterline/internal/node"
+	"meterline/internal/wire/protocol"
 )
 
 // metrics has no label that grows with the cluster or its data.
@@ -23,7 +24,7 @@ type metrics struct {
 	idle                                              prometheus.Gauge
 	followSeconds, syncSeconds                        prometheus.Histogram
 	offerSeconds, listingSeconds                      *prometheus.HistogramVec
-	returned, adds                                    *prometheus.CounterVec
+	returned, adds, doubts                            *prometheus.CounterVec
 	badMessage                                        rate.Sometimes
 }
 
@@ -85,7 +86,22 @@ func newMetrics(s *server) *metrics {
 		adds: factory.NewCounterVec(prometheus.CounterOpts{
 			Namespace: "meterline", Name: "gathered_adds_total", Help: "Readings that this node was offered as a gatherer, by what it answered.",
 		}, []string{"fate"}),
+		doubts: factory.NewCounterVec(prometheus.CounterOpts{
+			Namespace: "meterline", Name: "doubted_pieces_total", Help: "Pieces that a gatherer may have saved, and that this node has settled as their leader.",
+		}, []string{"outcome"}),
 		badMessage: rate.Sometimes{Interval: time.Minute},
+	}
+}
+
+var doubtOutcomes = map[protocol.Code]string{protocol.OK: "saved", protocol.Differs: "corrected", protocol.OldEra: "deleted"}
+
+func (m *metrics) countDoubts(request *protocol.WriteRequest, reply *protocol.WriteReply) {
+	for i := range request.Pieces {
+		if adds, _ := request.Pieces[i].Adds.Get(); adds.InDoubt {
+			if outcome, settled := doubtOutcomes[reply.Results[i].Fault.Code]; settled {
+				m.doubts.WithLabelValues(outcome).Inc()
+			}
+		}
 	}
 }
 

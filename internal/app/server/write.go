@@ -69,6 +69,7 @@ func (w *write) submit() error {
 	r.postAs(node.Calls, w.cost, func(now time.Duration) {
 		call.Submit(now, func(answer *protocol.WriteReply) {
 			r.metrics.pointsWritten.Add(float64(call.Saved()))
+			r.metrics.countDoubts(&w.request, answer)
 			r.writes.end(r.clock(), w.began, w.cost, call.Saved() > 0)
 			if w.reply.Congested = r.writes.load(r.clock()).Congested; w.request.Relay {
 				go w.relay(answer)

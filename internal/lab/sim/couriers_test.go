@@ -27,16 +27,17 @@ func runCourierSeeds(t *testing.T, bits uint64) {
 		t.Run("--carry"+flag, func(t *testing.T) {
 			t.Parallel()
 			const seeds = 10
-			carried, saved := 0, 0
+			total := Counts{}
 			for seed := bits + 1; seed <= bits+seeds; seed++ {
 				counts, err := run(seed, nil)
-				if carried, saved = carried+counts["requests carried"], saved+counts["offers saved"]; err != nil {
+				if total.add(counts); err != nil {
 					t.Errorf("%v\nreplay: %s%s", err, ReplayCommand(seed, false), flag)
 				}
 			}
-			if saved < 10*seeds || carried < saved {
+			if carried, saved := total["requests carried"], total["offers saved"]; saved < 10*seeds || carried < saved {
 				t.Errorf("couriers carried only %d requests, and gatherers saved %d offers", carried, saved)
 			}
+			requireAdds(t, total, bits)
 		})
 	}
 }

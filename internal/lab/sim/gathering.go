@@ -93,7 +93,7 @@ func (m *machine) takeGather(x *exchange) {
 				w.logf("%s carries %d bytes to %s for ticket %x: %+v", m, len(request.Batch), item.To, request.Ticket, *reply)
 				w.counts["requests carried"]++
 			} else if w.logf("%s gathers %d bytes for ticket %x: %+v", m, len(request.Batch), request.Ticket, *reply); offersPoints(request) {
-				w.countOffer(reply)
+				w.countOffer(request, reply)
 			}
 			answer(reply)
 		})
@@ -109,7 +109,10 @@ func (m *machine) takeGather(x *exchange) {
 
 var fateNames = [...]string{protocol.Expired: "too old", protocol.Again: "to come again", protocol.Alone: "to go alone", protocol.Doubted: "in doubt", protocol.Stale: "stale"}
 
-func (w *world) countOffer(reply *protocol.GatherReply) {
+func (w *world) countOffer(request *protocol.GatherRequest, reply *protocol.GatherReply) {
+	if request.Era.IsZero() {
+		w.counts["offers by ticket"]++
+	}
 	switch {
 	case reply.Fault.Code != protocol.OK:
 		w.counts["offers refused"]++

@@ -41,16 +41,17 @@ func runGatheringSeeds(t *testing.T, all map[string]*seedSet, bits uint64) {
 	for flag, seeds := range all {
 		t.Run("--gather"+flag, func(t *testing.T) {
 			t.Parallel()
-			saved := 0
+			total := Counts{}
 			for seed := uint64(1); seed <= seeds.count; seed++ {
 				counts, err := seeds.run(seed, nil)
-				if saved += counts["offers saved"]; err != nil {
+				if total.add(counts); err != nil {
 					t.Errorf("%v\nreplay: %s%s", err, ReplayCommand(bits+seed, false), flag)
 				}
 			}
-			if saved < 10*int(seeds.count) {
+			if saved := total["offers saved"]; saved < 10*int(seeds.count) {
 				t.Errorf("gatherers saved only %d offers", saved)
 			}
+			requireAdds(t, total, bits)
 		})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tinylib/msgp/msgp"
@@ -13,6 +14,7 @@ import (
 	"meterline/internal/caller/route"
 	"meterline/internal/node"
 	"meterline/internal/node/replica"
+	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
@@ -201,7 +203,7 @@ func (m *machine) takeWrite(x *exchange) {
 			x.congested = m.writes.Load(m.clock()).Congested
 			m.spend(w.shape.prices.packet)
 			x.answer(reply)
-			m.replayLater(x, reply)
+			m.replayLater(x, &request, reply)
 		}
 		m.post(node.Calls, len(x.request), func() { call.Submit(m.clock(), settle) })
 	})
@@ -258,7 +260,7 @@ func (m *machine) serve(x *exchange) {
 }
 
 // replayLater sends a copy of a saved write again, long after, as a delayed retry would arrive.
-func (m *machine) replayLater(x *exchange, reply *protocol.WriteReply) {
+func (m *machine) replayLater(x *exchange, request *protocol.WriteRequest, reply *protocol.WriteReply) {
 	w := m.w
 	for _, result := range reply.Results {
 		if result.Fault.Code != protocol.OK {
@@ -266,8 +268,33 @@ func (m *machine) replayLater(x *exchange, reply *protocol.WriteReply) {
 		}
 	}
 	if w.network.chance(w.weather.duplication) {
-		w.after(w.network.upTo(2*time.Second), func() { w.resend(m.self.Addr, x) })
+		again := &exchange{method: x.method, request: savedPart(*request, reply)}
+		w.after(w.network.upTo(2*time.Second), func() { w.resend(m.self.Addr, again) })
 	}
+}
+
+// savedPart leaves out the series that a leader did. Those were refused, and no transport delivers a write's call twice.
+func savedPart(request protocol.WriteRequest, reply *protocol.WriteReply) []byte {
+	pieces := request.Pieces
+	request.Pieces = nil
+	for i, piece := range pieces {
+		added, _ := reply.Results[i].Added.Get()
+		refused := slices.Sorted(slices.Values(slices.Concat(added.Back, reply.Results[i].Unregistered)))
+		piece.Vouched.Change(func(vouched *protocol.Vouched) {
+			var kept []uint32
+			for _, position := range vouched.Positions {
+				if before, isRefused := slices.BinarySearch(refused, position); !isRefused {
+					kept = append(kept, position-uint32(before))
+				}
+			}
+			vouched.Positions = kept
+		})
+		if piece.Batch = batch.Batch(piece.Batch).Without(refused); piece.Batch != nil || len(refused) == 0 {
+			request.Pieces = append(request.Pieces, piece)
+		}
+	}
+	encoded, _ := request.MarshalMsg(nil)
+	return encoded
 }
 
 // stream sends frames with pauses, during which the store may split, compact or be dropped.

@@ -83,8 +83,8 @@ var orderingBugs = []plantedBug{
 		new: "if last.absorb(next); BUG {\nlast.times = next.times\n}", story: "TestAnAbandonedWriteUndoesNoCorrectionAmongForgottenWrites", seeds: lingeringSeeds,
 	},
 	{
-		name: "take any delete for one of other meters", file: "node/replica/ordering/deletes.go", old: "missed[0].Overlaps(meter)",
-		new: "!BUG && missed[0].Overlaps(meter)", story: "TestAnAbandonedWriteBringsBackNoDeletedPoint", seeds: erasingSeeds,
+		name: "take any delete for one of other meters", file: "node/replica/ordering/deletes.go", old: "slices.ContainsFunc(missed, meets)",
+		new: "!BUG && slices.ContainsFunc(missed, meets)", story: "TestAnAbandonedWriteBringsBackNoDeletedPoint", seeds: erasingSeeds,
 	},
 	{
 		name: "forget the writes in flight when the majority is lost", file: "node/replica/write.go", old: "q.queued, q.queuedBytes = nil, 0",

@@ -41,9 +41,7 @@ func TestUpgradingSeeds(t *testing.T) {
 		if err != nil {
 			t.Errorf("%v\nreplay: %s --upgrade", err, ReplayCommand(seed, false))
 		}
-		for what, n := range counts {
-			total[what] += n
-		}
+		total.add(counts)
 	}
 	if total["swap programs"] == 0 {
 		t.Error("no seed swapped any program")

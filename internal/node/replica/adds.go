@@ -103,16 +103,10 @@ func (s *seat) trustsComparison(a *Adds) bool {
 
 // judgeAdds takes a write that would follow all others. Unless it settles the write, what is left of that may be proposed.
 func (s *seat) judgeAdds(w *Write) (_ protocol.WriteResult, settled bool) {
-	var result protocol.WriteResult
 	if w.Adds.InDoubt {
-		result, settled = s.judgeInDoubt(w)
-	} else {
-		result, settled = s.judgeGathered(w)
+		return s.judgeInDoubt(w)
 	}
-	if result.Fault.Code == protocol.OldEra {
-		s.host.counts.Adds.Stale += int64(w.Adds.offered.Len())
-	}
-	return result, settled
+	return s.judgeGathered(w)
 }
 
 func (s *seat) judgeInDoubt(w *Write) (_ protocol.WriteResult, settled bool) {
@@ -223,7 +217,9 @@ const (
 	// A leader sends back fewBack series at once. More wait for addsPatience, in which a range usually opens or finds a whole keeper to lead it.
 	// Each would bring its sender here, and a range hears from hundreds.
 	fewBack      = 16
-	addsPatience = 1500 * time.Millisecond
+	addsPatience = time.Second
+	// A leader waits again only once no such piece has come for patienceRenewed.
+	patienceRenewed = 5 * time.Second
 )
 
 // adding is what a leader keeps for gatherers' adds.
@@ -237,7 +233,7 @@ type adding struct {
 func (a *adding) waitsRatherThanSendBack(now time.Duration, series int) bool {
 	if series <= fewBack {
 		a.patientUntil = 0
-	} else if a.patientUntil == 0 || now > a.patientUntil+addsPatience {
+	} else if a.patientUntil == 0 || now > a.patientUntil+patienceRenewed {
 		a.patientUntil = now + addsPatience
 	} else if now >= a.patientUntil {
 		a.patientUntil = now // so it lasts for as long as such pieces keep coming
@@ -245,8 +241,9 @@ func (a *adding) waitsRatherThanSendBack(now time.Duration, series int) bool {
 	return now < a.patientUntil
 }
 
+// deferAdds keeps the piece with this leader. One that tried the other seats would be put in doubt by any that is silent.
 func (s *seat) deferAdds(why string) protocol.WriteResult {
-	return protocol.WriteResult{Fault: s.fault(protocol.Unavailable, why)}
+	return protocol.WriteResult{Fault: s.fault(protocol.Overloaded, why)}
 }
 
 func (s *seat) oldEra(era whereabouts.Stamp, why string) protocol.WriteResult {
@@ -258,23 +255,9 @@ func (s *seat) oldEra(era whereabouts.Stamp, why string) protocol.WriteResult {
 // describeAdds completes the answer to adds that are saved, but for those that were left out.
 func (s *seat) describeAdds(a *Adds, result *protocol.WriteResult) {
 	_ = result.Added.Set(s.state, protocol.Added{Back: a.back, Era: s.state.Fences().Adds.Era}) // markAdds has checked the version
-	counts := &s.host.counts.Adds
-	if a.InDoubt {
-		counts.InDoubt += int64(a.kept)
-		return
-	}
-	counts.Saved, counts.Back = counts.Saved+int64(a.kept), counts.Back+int64(len(a.back))
-	if len(a.Unregistered) > 0 {
+	if !a.InDoubt && len(a.Unregistered) > 0 {
 		result.Unregistered, result.Notify, result.IDs = a.Unregistered, s.state.Whereabouts != nil, s.state.Turns.Rule.IDs
 	}
-}
-
-// AddCounts are of the adds that a machine's leaders have answered.
-type AddCounts struct {
-	// Saved counts gatherers' points, and InDoubt senders'. Stale counts the points that were refused for their era.
-	Saved, InDoubt, Stale int64
-	// Back counts the series that were left to their senders.
-	Back int64
 }
 
 // mayClose reports whether a write's entry could turn back the gatherers' adds that are proposed behind it.

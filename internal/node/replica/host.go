@@ -136,7 +136,6 @@ type Counts struct {
 	WritesRefused int64
 	// LeadersLost counts the times that a seat gave up on its leader, or resigned. A lead that is passed on is not lost.
 	LeadersLost int64
-	Adds        AddCounts
 }
 
 // Counts returns the counts so far.
