@@ -122,7 +122,7 @@ func (s *Store) Write(changes []Record) (touched bool, err error) {
 		if err := s.takePrints(some); err != nil {
 			return touched, fmt.Errorf("%w: reading the registers: %w", route.ErrRefused, err)
 		}
-		if err := s.Cluster.Write(pointsOf(some), func(*write.Write) {}, nil); err != nil {
+		if err := s.Cluster.Write(pointsOf(some), (*write.Write).Directly, nil); err != nil {
 			return touched || !errors.Is(err, route.ErrRefused), err
 		}
 		touched = true

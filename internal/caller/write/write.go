@@ -57,6 +57,9 @@ func (w *Write) OnlyWhile(wanted func() error) { w.Wanted = wanted }
 // AsShutOut makes the write store nothing, and only shut out earlier writes of its keys. It is for before the first Step.
 func (w *Write) AsShutOut() { w.rounds.Kind, w.rounds.Repeatable = whereabouts.ShutOut, true }
 
+// Directly keeps the write from gatherers, who take only readings. An offer that went unanswered would leave it in doubt all the same. It is for before the first Step.
+func (w *Write) Directly() { w.offered = true }
+
 // Step takes in replies and makes the calls that are due.
 func (w *Write) Step(now time.Duration) {
 	if w.done {
