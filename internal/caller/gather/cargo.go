@@ -30,7 +30,7 @@ type place struct {
 	// open counts its attempts that have not ended. unheard means that one which has may have saved it.
 	open    uint16
 	unheard bool
-	// vouched means that its latest attempt has said that its meter is listed.
+	// vouched means that an attempt has said that its meter is listed.
 	vouched bool
 }
 
@@ -113,6 +113,11 @@ func (c *cargo) leave(i int, which func(ref) bool, then func(ref)) {
 			then(p)
 		}
 	}
+}
+
+func (c *cargo) timeOf(i int) int64 {
+	_, time, _ := c.merged.Point(i)
+	return time
 }
 
 // isAboard reports whether any point at a place is.

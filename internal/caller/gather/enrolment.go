@@ -70,7 +70,7 @@ func (f *flight) enrol(i int, answer ending) {
 	}
 	n := r.newcomers[string(pair)]
 	if n == nil {
-		if _, listed := g.vouchers.of(series, time); listed { // since the attempt left
+		if g.vouchers.holdsFor(series, time) { // it has been listed since the flight left
 			f.leave(i, nil, func(p ref) { r.queue(p, ready) })
 			return
 		}

@@ -31,6 +31,8 @@ type flight struct {
 	rounds write.Rounds
 	// roll is set if the points are directory entries.
 	roll *roll
+	// vouched are the places whose meters the gatherer had listed as it left.
+	vouched []vouchedRun
 
 	// times are the relay's as it left.
 	times  timetable
@@ -103,6 +105,9 @@ func (f *flight) Step(now time.Duration) {
 func (f *flight) depart() bool {
 	r := f.relay
 	r.mu.Lock()
+	if f.Now >= f.LeaveAt && r.skipsBeat(f.Now) {
+		f.LeaveAt = r.departure(f.Now, false)
+	}
 	if f.Due(r.expire(f.Now)); !f.Leaves(&f.Env) {
 		r.mu.Unlock()
 		return false
@@ -126,7 +131,9 @@ func (f *flight) depart() bool {
 	}
 	var rivals []ref
 	f.cargo, rivals = stow(boarded)
-	f.Deadline = f.Now + answerBy
+	if f.Deadline = f.Now + answerBy; !r.entries {
+		f.vouched = r.gatherer.vouchers.among(f.Now, &f.merged)
+	}
 	f.rounds.Proxy, f.rounds.Repeatable, f.rounds.OnEnded, f.rounds.OnSaved = f, true, f.noteEnded, f.noteSaved
 	f.rounds.Init(&f.Job, &f.merged)
 	f.rounds.BeginRound()

@@ -49,7 +49,7 @@ func (f *flight) noteEnded(p *write.Piece, result *protocol.WriteResult, maybeSa
 		r.settle(point, protocol.Expired)
 	}
 	land := func(i int) {
-		if _, at, _ := f.merged.Point(i); at < horizon {
+		if result.Horizon != nil && f.timeOf(i) < horizon {
 			f.leave(i, nil, expired)
 		} else {
 			f.leave(i, nil, saved)

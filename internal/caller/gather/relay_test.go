@@ -15,6 +15,7 @@ import (
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/caller/write"
 	"meterline/internal/cluster"
+	"meterline/internal/cluster/turns"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/declared"
@@ -25,7 +26,7 @@ import (
 // bench has one gatherer, and ranges whose answers a test makes up: the directory, and one for each of some feeders.
 type bench struct {
 	*Gatherer
-	t       *testing.T
+	t       testing.TB
 	now     time.Duration
 	tasks   []Task
 	routes  []cluster.Route
@@ -39,7 +40,7 @@ type bench struct {
 
 const benchFeeders, benchStep = 4, 5 * time.Millisecond
 
-func newBench(t *testing.T, carried bool) *bench {
+func newBench(t testing.TB, carried bool) *bench {
 	b := &bench{t: t, now: time.Minute, carried: carried}
 	router := route.New(route.Config{
 		Seeds: []string{"n0"}, Cluster: format.V7{}, Rand: rand.New(rand.NewPCG(1, 1)), TimeOfDay: func() int64 { return int64(b.now) },
@@ -151,7 +152,7 @@ type answered struct {
 	took  time.Duration
 }
 
-func (b *bench) offer(era protocol.EraStamp, readings ...reading) *answered {
+func (b *bench) itemOf(era protocol.EraStamp, readings []reading) protocol.ParcelItem {
 	var points batch.Builder
 	for _, r := range readings {
 		points.Add(keys.AppendSeries(nil, strconv.Itoa(r.feeder), strconv.Itoa(r.meter), "kw"), 1, r.value)
@@ -163,7 +164,11 @@ func (b *bench) offer(era protocol.EraStamp, readings ...reading) *answered {
 	}
 	item.Request.Batch, _ = points.Encode(nil, 0, points.Len(), math.MaxInt32)
 	_ = item.Request.Era.Set(format.V7{}, era)
-	a, began := new(answered), b.now
+	return item
+}
+
+func (b *bench) offer(era protocol.EraStamp, readings ...reading) *answered {
+	item, a, began := b.itemOf(era, readings), new(answered), b.now
 	b.Take(&item, func(reply *protocol.GatherReply) {
 		if a.fates != nil || reply.Fault.Code != protocol.OK {
 			b.t.Fatalf("an offer is answered again, or refused: %+v", reply)
@@ -385,6 +390,58 @@ func TestNoAnswerPromisesMoreThanTheLeadersDid(t *testing.T) {
 	for _, fate := range []protocol.Fate{protocol.Saved, protocol.Again, protocol.Alone, protocol.Doubted, protocol.Stale} {
 		if seen[fate] < 100 {
 			t.Errorf("only %d readings had the fate %d", seen[fate], fate)
+		}
+	}
+}
+
+// It times a gatherer's own work for each point, in flights of 20 offers while it has some vouchers.
+func BenchmarkRelay(b *testing.B) {
+	const offers, points = 20, 1250
+	bench := newBench(b, false)
+	bench.lead = savesAll
+	var items []protocol.ParcelItem
+	for offer := range offers {
+		var readings []reading
+		for i := range points {
+			readings = append(readings, reading{1 + i%benchFeeders, i*offers + offer, 1})
+		}
+		items = append(items, bench.itemOf(5, readings))
+		bench.vouchers.add(bench.now, string(keys.AppendSeries(nil, "1", "new"+strconv.Itoa(offer), "")), voucher{asking: &asking{span: keys.PointSpace}}, 1<<20)
+	}
+	for b.Loop() {
+		for i := range items {
+			bench.Take(&items[i], func(*protocol.GatherReply) {})
+		}
+		for bench.pieces = nil; len(bench.tasks) > 0; {
+			bench.runFor(benchStep)
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*offers*points), "ns/point")
+}
+
+func TestVouchersAreFoundFromEitherSide(t *testing.T) {
+	var points batch.Builder
+	series := func(meter int, channel string) []byte {
+		return keys.AppendSeries(nil, "1", strconv.Itoa(meter), channel)
+	}
+	for meter := 100; meter < 200; meter++ {
+		points.Add(series(meter, "a"), 1, 0)
+		points.Add(series(meter, "b"), 1, 0)
+	}
+	points.Sort()
+	whole, cut := voucher{asking: &asking{span: keys.PointSpace}}, voucher{asking: &asking{span: keys.Span{Start: points.Key(101), End: keys.PointSpace.End}}}
+	for _, absent := range []int{1, 100} {
+		var v vouchers
+		add := func(meter int, made voucher) { v.add(0, string(turns.PairOf(series(meter, "a"))), made, 1<<20) }
+		for meter := range absent {
+			add(1000+meter, whole)
+		}
+		add(101, whole)
+		add(120, cut)
+		add(150, cut)
+		add(199, whole)
+		if got, want := v.among(0, &points), []vouchedRun{{2, 4, whole}, {101, 102, cut}, {198, 200, whole}}; !slices.Equal(got, want) {
+			t.Errorf("beside %d others: got %v", absent, got)
 		}
 	}
 }

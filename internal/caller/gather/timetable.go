@@ -26,9 +26,9 @@ type timetable struct {
 	// carried means that the latest offer came by a courier. Only then does credit count.
 	carried bool
 	credit  Credit
-	// out counts the flights that have left, and are not yet half answered. took is how long that has lately taken.
-	out  int
-	took time.Duration
+	// out counts the flights that have left, and are not yet half answered. took is how long that has lately taken. The last left at leftAt.
+	out          int
+	took, leftAt time.Duration
 	// ranges is how many the last flight met.
 	ranges int
 	// senders says when each last called, if that was lately before prunedAt. boarded counts the offers since the last flight.
@@ -76,10 +76,16 @@ func (t *timetable) period() time.Duration {
 // jamAfter is how long a range may leave a piece unanswered, and still get more.
 func (t *timetable) jamAfter() time.Duration { return max(2*t.period()-flow.Late/10, 2*flow.Late) }
 
+// skipsBeat reports whether a carried flight is to wait, since the last is mostly unanswered. That is so of a gatherer that is short of time,
+// or has yet to find and dial its ranges, as one that succeeds another has. A flight costs it as much however few its points.
+func (t *timetable) skipsBeat(now time.Duration) bool {
+	return t.carried && t.out > 0 && now < t.leftAt+2*t.period()
+}
+
 // noteDeparture is for a flight that leaves now.
 func (t *timetable) noteDeparture(now time.Duration) {
 	t.credit.Spend(now, t.period())
-	t.out, t.boarded = t.out+1, 0
+	t.out, t.boarded, t.leftAt = t.out+1, 0, now
 }
 
 // noteHalfAnswered follows a rise by halves and a fall at once, so that one failover slows few flights.
