@@ -171,7 +171,9 @@ func TestAColdStartEndsThoughNoWriteHasTimeForASequel(t *testing.T) {
 			offered := map[keys.Span]bool{}
 			c.detains = func(call *route.Call) bool {
 				items := slices.DeleteFunc(itemsOf(call.Method, call.Request), func(item protocol.ParcelItem) bool { return !offersPoints(&item.Request) })
-				if call.Method == protocol.MethodWrite || slices.ContainsFunc(items, func(item protocol.ParcelItem) bool { return offered[item.Request.Span] }) {
+				// Each of the simulator's tries has new values, which a relay leaves to their sender if it has saved the last. That must need no registration.
+				direct := call.Method == protocol.MethodWrite && (w.usesTickets() || routetest.Decode[protocol.WriteRequest](call.Request).Pieces[0].Range != pointsRange)
+				if direct || slices.ContainsFunc(items, func(item protocol.ParcelItem) bool { return offered[item.Request.Span] }) {
 					return true
 				}
 				for _, item := range items {
