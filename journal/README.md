@@ -61,6 +61,7 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [Couriers](couriers.md) | Why gathering collapsed on 350 servers, and what bounds a gatherer's packets |
 | | [Level waves](level-waves.md) | Why most offers came twice, new meters at scale, and a gatherer's death |
 | | [The relay](relay.md) | Which rules let scattered writes go without tickets? Checked in Spin, and not built |
+| | [Fences, as built](fences.md) | How do deletes hold back late adds with no need of the first range, and at what cost to it? |
 | | [Receipts](receipts.md) | How a sender learns the outcome of a wave that has not answered |
 | | [A burst on one feeder](hot-feeder.md) | Finer splits, extra keepers or a cache? |
 | | [Ready answers on the keeper](excerpts.md) | How can one answer serve windows that never repeat, while writes keep landing in it? |

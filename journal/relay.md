@@ -86,7 +86,7 @@ With counted eras, two acts by others already took 18 million states. All that m
 
 ## What it needs
 
-All new fields are of version 7. An era is a `whereabouts.Stamp` of the first range, so it rises through an accepted loss too.
+The fences were [built otherwise](fences.md), with no second one for removals. All new fields are of version 7. An era is a `whereabouts.Stamp` of the first range, so it rises through an accepted loss too.
 
 **State,** `rangestate.State.Fences`, in snapshots and copied by `split`:
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meterline/internal/caller/route"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -131,4 +132,18 @@ func TestAWriteWhosePieceIsStillOnItsWayIsNotRefused(t *testing.T) {
 		s.require(values{feederA: ownValue}, "the story is stuck before the piece is saved")
 		s.requireUnknown(outcome)
 	})
+}
+
+// A purge takes the meter's id out of the range's record of the delete, which then stands for its whole feeder.
+func TestKnownBugAPurgeOfAnotherMeterLeavesAPointInDoubt(t *testing.T) {
+	t.Parallel()
+	knownbug.Shows(t, symptomOf(t, rememberAll, func(w *world) error {
+		s := w.stageOneReading(declared.IDsPerFeeder, 0)
+		return s.putInDoubt(false, func() {
+			s.deleteOn(feederA, "bystander")
+			leader := s.settled(s.rangeA).leader
+			leader.now(func() { leader.node.Seats.Purge(leader.clock()) })
+			s.runFor(500 * time.Millisecond)
+		})
+	}))
 }

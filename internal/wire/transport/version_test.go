@@ -57,3 +57,21 @@ func TestANodeWithNoClusterIsNotRefusedForItsEarliestVersion(t *testing.T) {
 	member.Set("ours", lineOf(1))
 	mustBeRefused(t, newPool(t, Security{Member: NewMember(nil)}), blank, "stop every node")
 }
+
+// A delete by meter must not read the directory by the earlier version's rules, once the node that it asks goes by the later one's.
+func TestACallerKnowsOfANewVersionByItsNextAnswer(t *testing.T) {
+	newNode := func() *Member {
+		member := speaking(NewMember(func(error) {}), format.Latest, nextVersion)
+		member.Set("ours", lineOf(1))
+		return member
+	}
+	for name, caller := range map[string]*Member{"a client": speaking(NewMember(nil), format.Latest, nextVersion), "another node": newNode()} {
+		member := newNode()
+		addr, pool := startNode(t, ServerConfig{Calls: echo, Security: Security{Member: member}}).addr, newPool(t, Security{Member: caller})
+		mustEcho(t, pool, addr, write)
+		member.RaiseVersion(nextVersion)
+		if mustEcho(t, pool, addr, write); pool.Version() != nextVersion {
+			t.Errorf("%s is at version %d", name, pool.Version())
+		}
+	}
+}
