@@ -61,6 +61,7 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [Couriers](couriers.md) | Why gathering collapsed on 350 servers, and what bounds a gatherer's packets |
 | | [Level waves](level-waves.md) | Why most offers came twice, new meters at scale, and a gatherer's death |
 | | [The relay](relay.md) | Which rules let scattered writes go without tickets? Checked in Spin, and not built |
+| | [Adds at the leader](adds-at-the-leader.md) | How is each scattered point compared with the store cheaply, and what if it cannot be? |
 | | [Points in doubt](points-in-doubt.md) | What must a sender keep, when nobody can tell it what was saved? |
 | | [Receipts](receipts.md) | How a sender learns the outcome of a wave that has not answered |
 | | [A burst on one feeder](hot-feeder.md) | Finer splits, extra keepers or a cache? |
