@@ -62,6 +62,7 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [Level waves](level-waves.md) | Why most offers came twice, new meters at scale, and a gatherer's death |
 | | [The relay](relay.md) | Which rules let scattered writes go without tickets? Checked in Spin, and not built |
 | | [Fences, as built](fences.md) | How do deletes hold back late adds with no need of the first range, and at what cost to it? |
+| | [Adds at the leader](adds-at-the-leader.md) | How is each scattered point compared with the store cheaply, and what if it cannot be? |
 | | [Points in doubt](points-in-doubt.md) | What must a sender keep, when nobody can tell it what was saved? |
 | | [Receipts](receipts.md) | How a sender learns the outcome of a wave that has not answered |
 | | [A burst on one feeder](hot-feeder.md) | Finer splits, extra keepers or a cache? |
