@@ -53,3 +53,8 @@ To ask the next candidate for a Hello meanwhile was not tried: Hellos would agai
 
 **A wrong guess.** In a storm, three writes in a row lost over a second at one paused courier, and it seemed that silence left no mark without Hellos. It did. But all three couriers were down, and suspects were only put last.
 Those that have failed a call are now left out until they answer a Hello.
+
+## A gatherer that is cut off
+
+In another storm a gatherer could not reach one leader, for good. Each write left its points in doubt there, so each correction ended as unknown.
+A client could pass over any gatherer that says so. But a range that is down would then send all clients through every gatherer in turn. So it does that only once its own write has had that range's answer.

@@ -168,7 +168,11 @@ func (d *Dispatch) PassSuspects(sh *Share) bool {
 
 // shuns always leaves a share some gatherers, or a courier that reaches none would send the next writes to the ranges.
 func (d *Dispatch) shuns(sh *Share) bool {
-	return d.Carried && len(sh.Gatherers) > cluster.Voters && d.Router.Shuns(d.Now, sh.Gatherers[0])
+	least := 1
+	if d.Carried {
+		least = cluster.Voters
+	}
+	return len(sh.Gatherers) > least && d.Router.Shuns(d.Now, sh.Gatherers[0])
 }
 
 // NewRequest returns one that has only what the plan says.

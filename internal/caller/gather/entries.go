@@ -96,11 +96,12 @@ func (o *entryOffers) Take(sh *Share, reply *protocol.GatherReply, path Path) {
 func (o *entryOffers) takeOutcome(sh *Share, reply *protocol.GatherReply) {
 	var saved, alone []string
 	for i := range o.Judge(sh, protocol.Again, reply) {
-		switch {
-		case o.Fates[i] == protocol.Saved:
+		switch o.Fates[i] {
+		case protocol.Saved:
 			saved = append(saved, o.Rounds.Points.Key(i).Series)
-		case o.Fates[i] == protocol.Alone:
+		case protocol.Alone:
 			alone = append(alone, o.Rounds.Points.Key(i).Series)
+		default:
 		}
 	}
 	if sh.Ended = !o.Has(sh, protocol.Again); len(saved) > 0 {

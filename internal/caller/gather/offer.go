@@ -28,6 +28,8 @@ type offers struct {
 	all []offering
 	// doubts is nil until a point is in doubt. It then has the era of each that has been, and zero for the others.
 	doubts []whereabouts.Stamp
+	// cutOff are the gatherers that have not reached some points' ranges.
+	cutOff []string
 }
 
 // offering is a share's part in that.
@@ -166,10 +168,14 @@ func (o *offers) nextStep(sh *Share, points int, reply *protocol.GatherReply, pa
 	if path == CourierLost || reply.Reaches {
 		return protocol.Again
 	}
+	onlyLost := slices.Equal(reply.Unsaved, DoubtAll().Unsaved)
+	if !onlyLost {
+		o.cutOff = append(o.cutOff, sh.Gatherers[0])
+	}
 	if own.failed++; !sh.HasCourier() || points < ManyPieces && (!reply.Gone || own.failed > 1) {
 		return protocol.Alone
 	}
-	if reply.Gone || !slices.Equal(reply.Unsaved, DoubtAll().Unsaved) { // or else only a trip was lost
+	if reply.Gone || !onlyLost {
 		sh.PassOver()
 	}
 	return protocol.Again
@@ -206,6 +212,12 @@ func (o *offers) MaybeSaved() bool { return o.doubts != nil || o.AwaitsOutcome()
 
 // Close implements Stage.
 func (o *offers) Close() {
+	// If the write has had its outcome, those ranges do answer. Its client's next writes would each be left in doubt there too.
+	if o.Rounds.Complete() || o.Rounds.Failure != nil {
+		for _, addr := range o.cutOff {
+			o.Router.Shun(o.Now, addr)
+		}
+	}
 	if o.Passage != nil {
 		refused := slices.ContainsFunc(o.Shares, func(sh *Share) bool { return sh.Refusals > 0 })
 		o.Passage.Failed = o.Now >= o.Deadline && (refused || len(o.Shares) > max(len(o.all)/fewLate, 1))

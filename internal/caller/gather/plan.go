@@ -14,7 +14,7 @@ import (
 
 const (
 	defaultScattered = 24
-	// A piece of FullPiece points dwarfs the cost of its entry, and gains nothing by meeting others.
+	// FullPiece points in one piece dwarf the cost of its entry, and gain nothing by meeting others.
 	FullPiece = 512
 	// A plan is fetched again after leastPlanLife, and planLifePerRange more, as large clusters change slowly.
 	leastPlanLife, longestPlanLife = 2 * time.Second, 30 * time.Second

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// A carried write takes up to BeatsNeeded in a cluster that keeps up, if some of its meters are new.
+	// BeatsNeeded is the most that a carried write takes in a cluster that keeps up, if some of its meters are new.
 	BeatsNeeded = 5
 	// A throttle lets leastCarried writes through at once. It opens fully when it has had no work for throttleMemory.
 	leastCarried   = 2

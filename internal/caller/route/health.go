@@ -67,7 +67,7 @@ type node struct {
 	reachedAt, askedAt, askGap time.Duration
 	// failed means that it is a suspect for a failed call, and not only for lost races.
 	failed bool
-	// shunnedUntil is a while after a courier said that it could not gather.
+	// shunnedUntil is a while after it was found unable to gather.
 	shunnedUntil time.Duration
 	doubts       doubts
 }

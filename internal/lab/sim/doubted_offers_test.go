@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -44,6 +45,10 @@ var senderBugs = []plantedBug{
 	{
 		name: "offer some shares while another is refused", file: "caller/gather/offer.go", old: "o.Begun || o.mayBegin()",
 		new: "o.Begun || BUG || o.mayBegin()", story: "TestAWriteOffersNothingWhileOneOfItsGatherersIsBehind",
+	},
+	{
+		name: "stay with a gatherer that is cut off from a range", file: "caller/gather/offer.go", old: "o.Router.Shun(o.Now, addr)",
+		new: "if !BUG {\no.Router.Shun(o.Now, addr)\n}", story: "TestAGathererThatIsCutOffLeavesOnlyOneCorrectionUnknown",
 	},
 	{
 		name: "call a courier that has failed", file: "caller/gather/consign.go", old: "} else if !s.router.AvoidsGatherer(",
@@ -234,6 +239,28 @@ func TestAWriteOffersNothingWhileOneOfItsGatherersIsBehind(t *testing.T) {
 		if w.runFor(2 * writeTimeout); !errors.Is(first, route.ErrRefused) {
 			w.failf("the write ends with %v", first)
 		}
+	})
+}
+
+func TestAGathererThatIsCutOffLeavesOnlyOneCorrectionUnknown(t *testing.T) {
+	byRelay.gatheredAndCarried(t, func(w *world) {
+		var gatherer *machine
+		c, points := w.newClient(), w.spread()
+		c.timeout = time.Minute
+		w.complain(w.write(c, points))
+		struck := false
+		w.weather.intercept = func(to *machine, x *exchange) bool {
+			if x.method == protocol.MethodGather || isTripOfPoints(x) {
+				gatherer = cmp.Or(gatherer, to)
+				struck = to == gatherer
+			}
+			return struck && x.method == protocol.MethodWrite && routetest.Decode[protocol.WriteRequest](x.request).Nodes == 0
+		}
+		if err := w.write(c, points); !errors.Is(err, route.ErrUnknown) {
+			w.failf("the story is stuck before a correction is in doubt: %v", err)
+		}
+		w.complain(w.write(c, points))
+		w.readOften()
 	})
 }
 
