@@ -74,6 +74,7 @@ func (n *Node) Locate(request *protocol.LocateRequest) protocol.LocateReply {
 	reply.Between = n.index.Between(request.Key, request.Until)
 	if request.Plan {
 		reply.Plan = n.index.GatherPlan()
+		_ = reply.Plan.Era.Set(n, protocol.EraStamp(n.Seats.NewestEra())) // version 6 has none
 		if youth := n.index.Youth(); youth != (protocol.Youth{}) && !n.balancer.Paused() {
 			format.Put(&reply.Plan.Youth, youth)
 		}

@@ -59,7 +59,7 @@ func (s *scatter) decide(maySend bool) {
 	if renew || plan == nil && s.planning == nil {
 		s.planning.Close()
 		s.planning = route.NewSearch(&s.Env, points.Key(0))
-		s.planning.OnPlan = s.sender.plans.learn
+		s.planning.OnPlan = s.sender.learnPlan
 	}
 	if s.undecided = plan == nil || s.awaitsRanges(plan, maySend); s.undecided || !wide || len(plan.Spans) == 0 || s.timeout < leastTimeout(plan) {
 		return

@@ -61,6 +61,14 @@ func (c *Sender) begin(d *Dispatch) write.Stage {
 
 func (c *Sender) newestEra() whereabouts.Stamp { return whereabouts.Stamp(c.era.Load()) }
 
+func (c *Sender) learnPlan(now time.Duration, plan *protocol.GatherPlan) {
+	if plan != nil {
+		era, _ := plan.Era.Get()
+		c.learnEra(whereabouts.Stamp(era))
+	}
+	c.plans.learn(now, plan)
+}
+
 func (c *Sender) hearEra(reply *protocol.GatherReply) {
 	era, _ := reply.Era.Get()
 	c.learnEra(whereabouts.Stamp(era))

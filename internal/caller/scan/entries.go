@@ -13,7 +13,13 @@ const MetersPerLookUp = 2048
 
 // NewEntriesScan reads the directory's entries of some meters, given as the ascending starts of their keys.
 func (e *Group) NewEntriesScan(meters []string) *Scan {
-	return e.NewScan(keys.All(keys.Span{}), &digest.Spec{Kind: digest.Entries, Meters: meters}, SpansOfFew(meters)...)
+	return e.NewEntriesScanBy(digest.Spec{Meters: meters})
+}
+
+// NewEntriesScanBy is NewEntriesScan for the Meters of a spec.
+func (e *Group) NewEntriesScanBy(spec digest.Spec) *Scan {
+	spec.Kind = digest.Entries
+	return e.NewScan(keys.All(keys.Span{}), &spec, SpansOfFew(spec.Meters)...)
 }
 
 // SpansOfFew covers the ascending starts of some meters' keys, with as many in each span as one call may name.

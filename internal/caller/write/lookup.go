@@ -5,12 +5,14 @@ import (
 	"slices"
 	"strings"
 
+	"meterline/internal/base/format"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/scan"
 	"meterline/internal/cluster/turns"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/declared"
+	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 )
 
@@ -30,6 +32,8 @@ type LookUp struct {
 	joins map[string][]string
 	// tells says that rows are wanted, and mutual that the other feeders are to be told too.
 	tells, mutual bool
+	// onlyShares says that nothing but IsAlone is wanted. findsOthers is false if that overlooks the entries of named feeders.
+	onlyShares, findsOthers bool
 	// meter is being read, as the start of its entries' keys, and feeders are its ids so far.
 	meter, feeders []byte
 	ends           []int
@@ -42,26 +46,30 @@ var emptyID = keys.AppendID(nil, "")
 func (l *LookUp) begin(parent *route.Env) *LookUp {
 	a := scan.NewAside(parent.Router, parent.Net)
 	a.Deadline, a.Owed, a.LooksUp, a.Losses = parent.Deadline, true, true, map[scan.LossID]bool{}
+	// A named feeder's entry needs to know only of the empty feeder's, which comes first, and whether there is any other.
+	var firstTwo format.Field[format.V7, digest.Understood]
+	if l.findsOthers = l.tells || l.ids == declared.IDsUnique; l.onlyShares || !l.findsOthers && !slices.ContainsFunc(l.entries, isOfEmptyFeeder) {
+		l.findsOthers = firstTwo.Set(parent.Router, true) == nil || l.findsOthers
+	}
 	var wanted []string
 	for _, entry := range l.entries {
 		switch meter := keys.FirstID(entry); {
 		case len(wanted) > 0 && strings.HasPrefix(wanted[len(wanted)-1], meter):
-		case l.readsAll() || entry[len(meter):] == string(emptyID):
+		case l.findsOthers || isOfEmptyFeeder(entry):
 			wanted = append(wanted, meter)
 		default: // an id may be on thousands of other feeders, none of which matters
 			wanted = append(wanted, meter+string(emptyID))
 		}
 	}
-	l.aside, a.Scan, l.rows, l.joins = a, a.NewEntriesScan(wanted), new(batch.Builder), map[string][]string{}
+	l.aside, a.Scan, l.rows, l.joins = a, a.NewEntriesScanBy(digest.Spec{Meters: wanted, FirstTwo: firstTwo}), new(batch.Builder), map[string][]string{}
 	return l
 }
 
-// readsAll is false of one that looks only for the empty feeder's entries.
-func (l *LookUp) readsAll() bool { return l.tells || l.ids == declared.IDsUnique }
+func isOfEmptyFeeder(entry string) bool { return entry[len(keys.FirstID(entry)):] == string(emptyID) }
 
 // NewSharingLookUp begins one that only tells which of some ascending entries are shared.
 func NewSharingLookUp(parent *route.Env, entries []string, ids declared.IDs, notify bool) *LookUp {
-	l := (&LookUp{entries: entries, ids: ids, tells: notify}).begin(parent)
+	l := (&LookUp{entries: entries, ids: ids, tells: notify, onlyShares: true}).begin(parent)
 	l.aside.Scan.Widen()
 	return l
 }

@@ -228,7 +228,7 @@ func (g *Registration) stepLookUp() (done bool) {
 		g.job.Due(g.job.Now + route.SeatPatience)
 		return false
 	}
-	if l.readsAll() && !slices.ContainsFunc(g.entries, func(entry string) bool { return !l.IsAlone(entry) }) {
+	if l.findsOthers && !slices.ContainsFunc(g.entries, func(entry string) bool { return !l.IsAlone(entry) }) {
 		g.listings.familiar = false // the directory's leader could not tell, or the entry was a repeat
 	}
 	// Where the directory has lost entries, a meter may be anywhere, and its ranges must stop saying otherwise.

@@ -8,6 +8,7 @@ import (
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/settle"
 	"meterline/internal/cluster"
+	"meterline/internal/points/batch"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -170,6 +171,44 @@ func TestALateAddStandsBesideNoCorrectionWithNoFeeder(t *testing.T) {
 			})
 		})
 	}
+}
+
+// In a cold start, a gatherer lists many meters whose points their senders then write directly.
+func TestAMeterThatIsListedTwiceClosesNoRange(t *testing.T) {
+	tellOfOneReading(t, declared.IDsUndeclared, func(s *oneReading) {
+		var entry batch.Builder
+		entry.Add(keys.AppendDirectoryEntry(nil, under(feederA, 0).Key()), 0, 0)
+		s.enterInDirectory(&entry)
+		s.awaitOpening()
+		raised := s.counts["eras raised"]
+		s.save(under(feederA, theReading), ownValue)
+		if s.awaitOpening(); s.counts["eras raised"] != raised {
+			s.failf("a meter's only feeder has closed its range")
+		}
+	})
+}
+
+// A look-up reads only two entries of a meter that is on many feeders.
+func TestANamesakeStillReplacesACopyWithNoFeeder(t *testing.T) {
+	tellOfOneReading(t, declared.IDsUndeclared, func(s *oneReading) {
+		s.save(under("", theReading), otherValue)
+		for _, feeder := range []string{"0", "1", "a"} {
+			s.save(under(feeder, 0), 0)
+		}
+		s.save(under(feederA, theReading), ownValue)
+		s.require(values{feederA: ownValue}, "a copy with no feeder remains")
+	})
+}
+
+func TestANewSendersFirstOfferIsNotStale(t *testing.T) {
+	tellShaped(t, calm, func(w *world) {
+		w.holdDice(true)
+		w.scattered = 1
+		w.complain(w.write(w.newClient(), w.readingOf("1", "new")))
+		if w.counts["adds stale"] > 0 || w.counts["adds saved"] == 0 {
+			w.failf("%d pieces were stale, and %d saved", w.counts["adds stale"], w.counts["adds saved"])
+		}
+	})
 }
 
 // silenceFirstRange leaves it with no directory, and has it hear no call.

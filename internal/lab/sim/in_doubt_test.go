@@ -142,8 +142,10 @@ func TestKnownBugAPurgeOfAnotherMeterLeavesAPointInDoubt(t *testing.T) {
 		return s.putInDoubt(false, func() {
 			s.deleteOn(feederA, "bystander")
 			leader := s.settled(s.rangeA).leader
-			leader.now(func() { leader.node.Seats.Purge(leader.clock()) })
-			s.runFor(500 * time.Millisecond)
+			for range 3 { // as an admin asks until it is done
+				leader.now(func() { leader.node.Seats.Purge(leader.clock()) })
+				s.runFor(200 * time.Millisecond)
+			}
 		})
 	}))
 }

@@ -35,8 +35,8 @@ var relayBugs = []plantedBug{
 		new: "if BUG || c.IsAlone(", story: "TestAMovedMetersAddLeavesOneValue",
 	},
 	{
-		name: "VOUCHES_FOR_FAMILIAR look only for a joined feeder's entry", file: "caller/gather/roll.go", old: "entries, declared.IDsUnique, roll.notify)",
-		new: "entries, map[bool]declared.IDs{false: declared.IDsUnique, true: roll.ids}[BUG], roll.notify)", story: "TestALateAddListsNoMeterBesideACorrectionWithNoFeeder",
+		name: "VOUCHES_FOR_FAMILIAR look only for a joined feeder's entry", file: "caller/write/lookup.go", old: "var wanted []string",
+		new: "l.findsOthers = l.findsOthers && !(BUG && l.onlyShares)\nvar wanted []string", story: "TestALateAddListsNoMeterBesideACorrectionWithNoFeeder",
 	},
 
 	// Whatever puts an old write out of date fences adds.

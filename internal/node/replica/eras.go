@@ -93,6 +93,17 @@ func (h *Host) EndRaise(now time.Duration, era whereabouts.Stamp) {
 	}
 }
 
+// NewestEra returns the latest that any of the machine's seats has logged, or zero.
+func (h *Host) NewestEra() (era whereabouts.Stamp) {
+	for _, s := range h.ordered {
+		if s.state != nil {
+			fences := s.state.Fences()
+			era = max(era, fences.Adds.Era, fences.Listing.Era)
+		}
+	}
+	return era
+}
+
 // carryListed gives a write, for the log, what the registrations of its meters have found.
 func (s *seat) carryListed(w *Write) {
 	if listed, says := w.Listing.Get(); says && !listed.Familiar {

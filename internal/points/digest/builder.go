@@ -53,6 +53,8 @@ type Builder struct {
 	// wanted is the meters whose keys may still come, if picks is set.
 	wanted []string
 	picks  bool
+	// firstEntry is that of the latest meter, if the spec has FirstTwo.
+	firstEntry []byte
 	// aside is those of the spec that may still come.
 	aside []string
 }
@@ -64,7 +66,7 @@ func NewBuilder(spec *Spec, selection keys.Selection) *Builder {
 	b := builders.Get().(*Builder)
 	b.spec, b.kind, b.selection, b.folder.Buckets = spec, spec.Kind, selection, &spec.Buckets
 	b.folder.edges, b.wanted, b.picks = b.folder.edges[:0], spec.Meters, spec.Picks()
-	b.aside = spec.Aside
+	b.aside, b.firstEntry = spec.Aside, b.firstEntry[:0]
 	b.totaler.series.Spec, b.totaler.series.known, b.totaler.overflowed = spec, b.totaler.series.known[:0], false
 	b.workPerByte, b.passHours = 1, spec.Kind == Summaries && spec.Buckets.areUTCHours()
 	return b
@@ -94,8 +96,7 @@ func (b *Builder) Add(r *run.Run) (skipTo []byte, err error) {
 		}
 	}
 	if b.kind == Entries {
-		b.body = appendRecord(b.body, r.Series, nil)
-		return nil, nil
+		return b.addEntry(r.Series), nil
 	}
 	if b.kind == SharedEntries {
 		b.body, b.work = b.sharer.add(b.body, r.Series), b.work+len(r.Series)

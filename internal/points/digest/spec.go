@@ -129,6 +129,8 @@ type Spec struct {
 	AboveZero format.Field[format.V7, Understood]
 	// Uses has an increase mark the zeros of registers that were in use on feeders which it does not add up with theirs.
 	Uses format.Field[format.V7, Uses]
+	// FirstTwo lets Entries leave out the others of a meter. They show whether it has several, and whether one is the empty feeder's.
+	FirstTwo format.Field[format.V7, Understood]
 }
 
 // Uses says when some series' meters read above zero on other feeders.

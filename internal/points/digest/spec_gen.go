@@ -1789,10 +1789,10 @@ type plainSpec Spec
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Spec) MarshalMsg(b []byte) ([]byte, error) {
-	if z.Extras.IsZero() && z.Coverage.IsZero() && z.Valid.IsZero() && z.Present.IsZero() && z.Labels.IsZero() && z.Lapses.IsZero() && z.Falls.IsZero() && z.AboveZero.IsZero() && z.Uses.IsZero() {
+	if z.Extras.IsZero() && z.Coverage.IsZero() && z.Valid.IsZero() && z.Present.IsZero() && z.Labels.IsZero() && z.Lapses.IsZero() && z.Falls.IsZero() && z.AboveZero.IsZero() && z.Uses.IsZero() && z.FirstTwo.IsZero() {
 		return (*plainSpec)(z).MarshalMsg(b)
 	}
-	return format.AppendExtended(b, (*plainSpec)(z), format.SlotOf(&z.Extras), format.SlotOf(&z.Coverage), format.SlotOf(&z.Valid), format.SlotOf(&z.Present), format.SlotOf(&z.Labels), format.SlotOf(&z.Lapses), format.SlotOf(&z.Falls), format.SlotOf(&z.AboveZero), format.SlotOf(&z.Uses))
+	return format.AppendExtended(b, (*plainSpec)(z), format.SlotOf(&z.Extras), format.SlotOf(&z.Coverage), format.SlotOf(&z.Valid), format.SlotOf(&z.Present), format.SlotOf(&z.Labels), format.SlotOf(&z.Lapses), format.SlotOf(&z.Falls), format.SlotOf(&z.AboveZero), format.SlotOf(&z.Uses), format.SlotOf(&z.FirstTwo))
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
@@ -1807,13 +1807,14 @@ func (z *Spec) UnmarshalMsg(b []byte) ([]byte, error) {
 	z.Falls = unset.Falls
 	z.AboveZero = unset.AboveZero
 	z.Uses = unset.Uses
+	z.FirstTwo = unset.FirstTwo
 	if !format.IsExtended(b) {
 		return (*plainSpec)(z).UnmarshalMsg(b)
 	}
-	return format.ReadExtended(b, (*plainSpec)(z), format.SlotOf(&z.Extras), format.SlotOf(&z.Coverage), format.SlotOf(&z.Valid), format.SlotOf(&z.Present), format.SlotOf(&z.Labels), format.SlotOf(&z.Lapses), format.SlotOf(&z.Falls), format.SlotOf(&z.AboveZero), format.SlotOf(&z.Uses))
+	return format.ReadExtended(b, (*plainSpec)(z), format.SlotOf(&z.Extras), format.SlotOf(&z.Coverage), format.SlotOf(&z.Valid), format.SlotOf(&z.Present), format.SlotOf(&z.Labels), format.SlotOf(&z.Lapses), format.SlotOf(&z.Falls), format.SlotOf(&z.AboveZero), format.SlotOf(&z.Uses), format.SlotOf(&z.FirstTwo))
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Spec) Msgsize() int {
-	return format.SizeExtended((*plainSpec)(z), format.SlotOf(&z.Extras), format.SlotOf(&z.Coverage), format.SlotOf(&z.Valid), format.SlotOf(&z.Present), format.SlotOf(&z.Labels), format.SlotOf(&z.Lapses), format.SlotOf(&z.Falls), format.SlotOf(&z.AboveZero), format.SlotOf(&z.Uses))
+	return format.SizeExtended((*plainSpec)(z), format.SlotOf(&z.Extras), format.SlotOf(&z.Coverage), format.SlotOf(&z.Valid), format.SlotOf(&z.Present), format.SlotOf(&z.Labels), format.SlotOf(&z.Lapses), format.SlotOf(&z.Falls), format.SlotOf(&z.AboveZero), format.SlotOf(&z.Uses), format.SlotOf(&z.FirstTwo))
 }

@@ -1,6 +1,7 @@
 package digest
 
 import (
+	"bytes"
 	"slices"
 	"sort"
 	"strings"
@@ -50,6 +51,20 @@ func (b *Builder) skipUnwanted(series []byte) (skipTo []byte) {
 		}
 	}
 	return []byte(keys.Everything.End.Series)
+}
+
+// addEntry returns the end of the entry's meter if no more of that are wanted, and otherwise nil.
+func (b *Builder) addEntry(entry []byte) (skipTo []byte) {
+	if b.body = appendRecord(b.body, entry, nil); b.spec.FirstTwo.IsZero() {
+		return nil
+	}
+	meter := keys.FirstID(entry)
+	if !bytes.HasPrefix(b.firstEntry, meter) || bytes.Equal(b.firstEntry, entry) {
+		b.firstEntry = append(b.firstEntry[:0], entry...)
+		return nil
+	}
+	b.key = append(append(b.key[:0], meter...), 0xff)
+	return b.key
 }
 
 // skipAside returns the end of a series' meter if that is among Aside, and otherwise nil.

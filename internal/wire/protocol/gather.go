@@ -35,6 +35,8 @@ type GatherPlan struct {
 	Crews [][]string
 	Youth format.Field[format.V6, Youth]
 	Beat  format.Field[format.V6, Beat]
+	// Era is the newest that the node has seen. It spares a sender the offer that would only learn one.
+	Era format.Field[format.V7, EraStamp]
 }
 
 // Youth is what a cluster with few ranges asks of large writes.

@@ -668,10 +668,10 @@ type plainGatherPlan GatherPlan
 
 // MarshalMsg implements msgp.Marshaler
 func (z *GatherPlan) MarshalMsg(b []byte) ([]byte, error) {
-	if z.Youth.IsZero() && z.Beat.IsZero() {
+	if z.Youth.IsZero() && z.Beat.IsZero() && z.Era.IsZero() {
 		return (*plainGatherPlan)(z).MarshalMsg(b)
 	}
-	return format.AppendExtended(b, (*plainGatherPlan)(z), format.SlotOf(&z.Youth), format.SlotOf(&z.Beat))
+	return format.AppendExtended(b, (*plainGatherPlan)(z), format.SlotOf(&z.Youth), format.SlotOf(&z.Beat), format.SlotOf(&z.Era))
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
@@ -679,15 +679,16 @@ func (z *GatherPlan) UnmarshalMsg(b []byte) ([]byte, error) {
 	var unset GatherPlan
 	z.Youth = unset.Youth
 	z.Beat = unset.Beat
+	z.Era = unset.Era
 	if !format.IsExtended(b) {
 		return (*plainGatherPlan)(z).UnmarshalMsg(b)
 	}
-	return format.ReadExtended(b, (*plainGatherPlan)(z), format.SlotOf(&z.Youth), format.SlotOf(&z.Beat))
+	return format.ReadExtended(b, (*plainGatherPlan)(z), format.SlotOf(&z.Youth), format.SlotOf(&z.Beat), format.SlotOf(&z.Era))
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GatherPlan) Msgsize() int {
-	return format.SizeExtended((*plainGatherPlan)(z), format.SlotOf(&z.Youth), format.SlotOf(&z.Beat))
+	return format.SizeExtended((*plainGatherPlan)(z), format.SlotOf(&z.Youth), format.SlotOf(&z.Beat), format.SlotOf(&z.Era))
 }
 
 type plainGatherReply GatherReply
