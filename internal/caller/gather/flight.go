@@ -62,8 +62,8 @@ type leg struct {
 // Over implements Task.
 func (f *flight) Over(net route.Network) { f.Net = net }
 
-// Life implements Task.
-func (f *flight) Life() time.Duration { return WaveLife }
+// Life implements Task. It may skip two beats, and take an offer as it leaves.
+func (f *flight) Life() time.Duration { return 3*LongestBeat + WaveLife }
 
 // Done reports whether all its points have left it.
 func (f *flight) Done() bool { return f.done }

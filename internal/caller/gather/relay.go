@@ -190,7 +190,8 @@ func (r *relay) board() (refs []ref) {
 	refs, bytes := make([]ref, 0, r.readyPoints), 0
 	for _, l := range r.loads {
 		if l.ready > 0 && bytes < MaxWaveBytes {
-			refs, bytes = l.board(refs), bytes+l.bytes*l.ready/len(l.points)
+			bytes += l.bytes * l.ready / len(l.points)
+			refs = l.board(refs)
 		}
 	}
 	r.readyPoints -= len(refs)

@@ -79,8 +79,8 @@ var courierBugs = []plantedBug{
 		new: "return BUG || w.carried && (", story: "TestACarriedWaveThatReachesNoSeatFailsNoWrite",
 	},
 	{
-		name: "give a new gatherer no time to connect", file: "caller/gather/tickets/gatherer.go", old: "at.warmAt = now + warmUp",
-		new: "if !BUG {\nat.warmAt = now + warmUp\n}", story: "TestANewGathererHasTimeToConnect",
+		name: "give a new gatherer no time to connect", file: "caller/gather/tickets/gatherer.go", old: "at.warmAt = now + gather.WarmUp",
+		new: "if !BUG {\nat.warmAt = now + gather.WarmUp\n}", story: "TestANewGathererHasTimeToConnect",
 	},
 	{
 		name: "refuse a carried wave at the door", file: "caller/route/entrance.go", old: "if c.ForMany {",

@@ -25,8 +25,6 @@ const (
 	maxWaves, maxIssues = 1024, 4096
 	// A ticket is good for ticketLife. One that is staleBy older than a spare may be has a wave apart, or its age would be all members'.
 	ticketLife, staleBy = 5 * time.Second, flow.MaxPause
-	// warmUp is how long the first calls of a large cluster may take.
-	warmUp = 5 * time.Second
 	// maxTickets bounds the span of one wave's numbers, among which are those of other spans' waves.
 	maxTickets = 64 * (receipts.MaxWords - 1)
 )
@@ -156,7 +154,7 @@ func (g *Gatherer) gatheringOf(now time.Duration, item *protocol.ParcelItem) *ga
 		maps.DeleteFunc(g.spans, func(_ keys.Span, old *gathering) bool { return now > old.askedAt+ticketLife+gather.WaveLife })
 		at = &gathering{span: request.Span, senders: map[uint64]time.Duration{}}
 		if request.Pace == protocol.MaxWavePace {
-			at.warmAt = now + warmUp
+			at.warmAt = now + gather.WarmUp
 		}
 		if item.Carried { // until one is answered, each wave would search for the same ranges
 			at.took, at.credit = gather.LongestBeat, gather.LastCredit(now, gather.LongestBeat)
@@ -196,7 +194,7 @@ func (at *gathering) hear(now time.Duration, request *protocol.GatherRequest) {
 // freshTicket needs mu.
 func (g *Gatherer) freshTicket(now time.Duration, at *gathering) receipts.Ticket {
 	if at.current == nil || now >= at.current.at+max(flow.Late, at.Pace) {
-		maps.DeleteFunc(at.senders, func(_ uint64, askedAt time.Duration) bool { return now > askedAt+senderMemory })
+		maps.DeleteFunc(at.senders, func(_ uint64, askedAt time.Duration) bool { return now > askedAt+gather.SenderMemory })
 		at.current = g.newIssue(now, at)
 	}
 	return g.ticketOf(at.current)
@@ -258,12 +256,12 @@ func (g *Gatherer) board(item *protocol.ParcelItem, answer func(*protocol.Gather
 	}
 	g.admit(w, &member{ticket: ticket, early: request.Early, points: points, answer: answer}, bytes)
 	switch ranges := max(len(of.known), 4); {
-	case w.bytes >= gather.MaxWaveBytes || w.points >= fullWavePiece*ranges:
+	case w.bytes >= gather.MaxWaveBytes || w.points >= gather.FullWavePiece*ranges:
 		w.Closed = true
 		fallthrough
 	case apart && of.awaited <= 0, !apart && g.hasAllSenders(w):
 		w.LeaveBy(now)
-	case !apart && w.points >= paidPiece*ranges:
+	case !apart && w.points >= gather.PaidPiece*ranges:
 		w.LeaveBy(now + g.sender.Until(protocol.MinWavePace, 0))
 	}
 	return nil
@@ -340,7 +338,7 @@ func (g *Gatherer) waveFor(now time.Duration, of *issue, apart bool, number uint
 	switch {
 	case of.sequel && of.awaited >= gather.ManyPieces:
 		if b.LeaveAt += of.Beat; 4*len(of.vouched) > len(of.known) { // each part of so many would call most ranges
-			of.crowdedUntil = now + senderMemory
+			of.crowdedUntil = now + gather.SenderMemory
 		}
 	case apart:
 		b.LeaveAt += min(of.period(), flow.Late)

@@ -6,23 +6,13 @@ import (
 	"meterline/internal/caller/gather"
 )
 
-const (
-	// A wave with paidPiece points for each range costs no more for its entries than for those, and so need not wait. One with fullWavePiece
-	// is closed, and leaves even though it then shares no sync. A piece has room for ten times as many.
-	paidPiece, fullWavePiece = 1024, 8192
-	// A carried gatherer may spend a tenth of a core on calling its ranges, which takes rangeBeat of the beat for each.
-	rangeBeat = 2500 * time.Microsecond
-	// senderMemory is how long a wave is kept open for a sender that came before.
-	senderMemory = 2 * time.Second
-)
-
 // period is the time between a span's waves. They thin out when the ranges are slow to answer, as they are when cores are full.
 func (at *gathering) period() time.Duration {
 	period := at.Beat
 	if at.carriedRanges > 0 && at.askedAt < at.crowdedUntil { // with couriers, the beat leaves no room for those
 		period *= 2
 	}
-	for 2*period <= gather.LongestBeat && (2*period <= 3*at.took || period < time.Duration(at.carriedRanges)*rangeBeat) {
+	for 2*period <= gather.LongestBeat && (2*period <= 3*at.took || period < time.Duration(at.carriedRanges)*gather.RangeBeat) {
 		period *= 2
 	}
 	return period
@@ -58,5 +48,5 @@ func (g *Gatherer) land(w *Wave) {
 // hasAllSenders reports whether a wave would wait in vain, since each sender waits for its answer before it writes again.
 // Writes that never overlap look the same, so now and then it is false, and they do.
 func (g *Gatherer) hasAllSenders(w *Wave) bool {
-	return len(w.members) >= len(w.gathering.senders) && g.sender.Until(senderMemory, 0) > 2*w.Beat
+	return len(w.members) >= len(w.gathering.senders) && g.sender.Until(gather.SenderMemory, 0) > 2*w.Beat
 }
