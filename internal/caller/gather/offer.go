@@ -161,12 +161,13 @@ func (o *offers) takeOutcome(sh *Share, reply *protocol.GatherReply, path Path) 
 //
 // In a large cluster a gatherer that fails leaves hundreds of senders in doubt, and their calls would overwhelm its ranges' leaders.
 // A sender may do better for itself only if the points are few, and their gatherer lives but has not reached their ranges, or is the second to fail.
+// Many spans show a cluster in which even those would be hundreds.
 func (o *offers) nextStep(sh *Share, points int, reply *protocol.GatherReply, path Path) protocol.Fate {
 	own := &o.all[sh.Number]
 	if path == CourierLost || reply.Reaches {
 		return protocol.Again
 	}
-	if own.failed++; !sh.HasCourier() || points < ManyPieces && (!reply.Gone || own.failed > 1) {
+	if own.failed++; !sh.HasCourier() || points < ManyPieces && (!reply.Gone || own.failed > 1 && len(o.all) < ManyPieces) {
 		return protocol.Alone
 	}
 	if reply.Gone || !slices.Equal(reply.Unsaved, DoubtAll().Unsaved) { // or else only a trip was lost
