@@ -149,7 +149,7 @@ type lateOffer struct {
 // abandonOffer has the sender give up while its offer of the reading is on the way. The offer has the newest era that anyone could know.
 func (s *oneReading) abandonOffer() lateOffer {
 	var held *exchange
-	s.sender.carry = func(addr string, x *exchange) {
+	s.sender.carry = func(_ string, x *exchange) {
 		held = x
 		s.after(0, s.sender.giveUp)
 	}
