@@ -93,11 +93,12 @@ func (a *audit) watch(sum *Summary, now, settle time.Duration) int {
 
 // ranges returns how many there are. A dead machine's last summary stands for a while beside those of its ranges' new
 // leaders. So while the seams are open, a count above the census is believed only once it has held for a whole stretch.
+// That cannot double it. Only presplitting does, whose moves keep the seams open while writes wait for the count.
 func (a *audit) ranges(counted int, now, stretch time.Duration) int {
 	if a.least = min(a.least, counted); now-a.leastSince >= stretch {
 		a.least, a.lasting, a.leastSince = counted, a.least, now
 	}
-	if a.census == 0 {
+	if a.census == 0 || counted > 2*a.census {
 		return counted
 	}
 	return max(a.census, a.lasting)
