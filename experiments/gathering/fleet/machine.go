@@ -106,7 +106,7 @@ func (m *machine) serve(call *route.Call, send func([]byte)) {
 		reply := protocol.LocateReply{Routes: []cluster.Route{*elect(&ranges[at])}}
 		reply.Between = ranges[at/siblings*siblings : min((at/siblings+1)*siblings, len(ranges))]
 		if request.Plan {
-			reply.Plan = &plan
+			reply.Plan = planNow()
 		}
 		send(routetest.Encode(&reply))
 	case protocol.MethodWrite:
@@ -136,6 +136,14 @@ func (m *machine) serve(call *route.Call, send func([]byte)) {
 		answer := m.counted(request, flow.QueueTarget, func(reply *protocol.GatherReply) { send(routetest.Encode(reply)) })
 		m.gatherer.Take(&protocol.ParcelItem{Begun: call.Method == protocol.MethodGather, Request: *request}, answer)
 	}
+}
+
+func planNow() *protocol.GatherPlan {
+	told := plan
+	if now < began+*presplit {
+		format.Put(&told.Youth, protocol.Youth{Presplitting: true})
+	}
+	return &told
 }
 
 func (m *machine) counted(request *protocol.GatherRequest, limit time.Duration, answer func(*protocol.GatherReply)) func(*protocol.GatherReply) {

@@ -44,6 +44,7 @@ var (
 	resendFor   = flag.Duration("resend", 30*time.Second, "how long a failed batch is sent again each second")
 	burst       = flag.Duration("burst", 0, "when reads begin to stall a quarter of the machines, for half of the time")
 	refuse      = flag.Bool("refuse", false, "whether those then refuse writes for their waits")
+	presplit    = flag.Duration("presplit", 0, "how long the plan keeps writes waiting at the start, if they have 256 points")
 	tickets     = flag.Bool("tickets", false, "whether the cluster is at version 6, and so has no relay")
 	verbose     = flag.Bool("v", false, "whether to print why each write failed")
 	reportEvery = flag.Int("every", 5, "seconds that a line covers")

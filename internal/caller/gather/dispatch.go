@@ -36,7 +36,7 @@ type Dispatch struct {
 	taker   Taker
 	beat    format.Field[format.V6, protocol.Beat]
 	timeout time.Duration
-	// throttled means that the throttle has been asked, and has not let the write in.
+	// throttled means that the write has been kept waiting, by the throttle or for a new cluster's ranges, and has not been let in.
 	throttled bool
 	// parcels are those that have not ended.
 	parcels []*consignment
@@ -100,7 +100,7 @@ func (s *scatter) newDispatch(plan *protocol.GatherPlan, shares []*Share) *Dispa
 	}
 	return &Dispatch{
 		Job: s.Job, Rounds: s.rounds, Shares: shares, Fates: slices.Repeat([]protocol.Fate{protocol.Again}, points), Pace: plan.Pace, Carried: len(crews) > 0,
-		sender: s.sender, beat: plan.Beat, timeout: s.timeout,
+		sender: s.sender, beat: plan.Beat, timeout: s.timeout, throttled: s.wasHeld,
 	}
 }
 

@@ -209,7 +209,8 @@ func (o *offers) MaybeSaved() bool { return o.doubts != nil || o.AwaitsOutcome()
 func (o *offers) Close() {
 	if o.Passage != nil {
 		refused := slices.ContainsFunc(o.Shares, func(sh *Share) bool { return sh.Refusals > 0 })
-		o.Passage.Failed = o.Now >= o.Deadline && (refused || len(o.Shares) > max(len(o.all)/fewLate, 1))
+		hadTime := o.Now >= o.Passage.EnteredAt+carriedBeats*o.Pace
+		o.Passage.Failed = o.Now >= o.Deadline && hadTime && (refused || len(o.Shares) > max(len(o.all)/fewLate, 1))
 	}
 	o.Dispatch.Close()
 }

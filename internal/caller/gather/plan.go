@@ -14,6 +14,8 @@ import (
 
 const (
 	defaultScattered = 24
+	// A carried write needs carriedBeats at least.
+	carriedBeats = 4
 	// A piece of FullPiece points dwarfs the cost of its entry, and gains nothing by meeting others.
 	FullPiece = 512
 	// A plan is fetched again after leastPlanLife, and planLifePerRange more, as large clusters change slowly.
@@ -70,7 +72,7 @@ func (p *plans) learn(now time.Duration, plan *protocol.GatherPlan) {
 // leastTimeout is the shortest with which a write is gathered.
 func leastTimeout(plan *protocol.GatherPlan) time.Duration {
 	if len(plan.Crews) > 0 {
-		return 4 * plan.Pace
+		return carriedBeats * plan.Pace
 	}
 	return 2 * plan.Pace
 }

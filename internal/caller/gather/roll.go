@@ -105,6 +105,8 @@ func (f *flight) takeLookUps(ended []rollCheck) {
 		for _, i := range c.places {
 			if c.IsAlone(f.merged.Key(i).Series) {
 				f.leave(i, nil, f.settleAsListed)
+			} else if c.HasFailed() { // most likely for load, to which hundreds of senders would add
+				f.leave(i, nil, f.relay.turnBack)
 			} else {
 				f.leave(i, nil, func(p ref) { f.relay.settle(p, protocol.Alone) })
 			}

@@ -52,7 +52,7 @@ type sampling struct {
 	// A write needs its points' ranges anyway, and waits for their answers. It may not need the directory.
 	meters, entries *write.Rounds
 	// held means that it waits for the cluster's word that the ranges are ready.
-	held bool
+	held, wasHeld bool
 	// judgedAt is when the write was found to be scattered or not, or zero.
 	judgedAt  time.Duration
 	scattered bool
@@ -73,7 +73,7 @@ func (s *scatter) awaitsRanges(plan *protocol.GatherPlan, maySend bool) bool {
 	if s.held || waits && s.Now >= s.judgedAt+flow.Memory { // a sample that is let by is answered sooner
 		s.sender.patience.note(s.Now, plan.Ranges, youth.Presplitting)
 	}
-	if s.held || !waits {
+	if s.wasHeld = s.wasHeld || s.held; s.held || !waits {
 		s.endSampling()
 		return s.held
 	}

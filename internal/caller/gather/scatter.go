@@ -61,7 +61,7 @@ func (s *scatter) decide(maySend bool) {
 		s.planning = route.NewSearch(&s.Env, points.Key(0))
 		s.planning.OnPlan = s.sender.plans.learn
 	}
-	if s.undecided = plan == nil || s.awaitsRanges(plan, maySend); s.undecided || !wide || len(plan.Spans) == 0 || s.timeout < leastTimeout(plan) {
+	if s.undecided = plan == nil || s.awaitsRanges(plan, maySend); s.undecided || !wide || len(plan.Spans) == 0 || s.isHurried(plan) {
 		return
 	}
 	// A client whose writes are all gathered learns of no ranges, and goes by the spans.
@@ -69,6 +69,12 @@ func (s *scatter) decide(maySend bool) {
 	if ranges >= enough || plan.Ranges >= enough && 4*len(shares) >= 3*min(len(plan.Spans)-spanAt(plan, keys.PointSpace.Start), enough) {
 		s.gathering = s.begin(s.newDispatch(plan, shares))
 	}
+}
+
+// isHurried reports whether the caller allows too little time for gathering. One that came through a door is short of it only for having waited there.
+// That is a sign of load, to which a call to every range would add.
+func (s *scatter) isHurried(plan *protocol.GatherPlan) bool {
+	return s.timeout < leastTimeout(plan) && s.OuterPass() == nil
 }
 
 // AwaitsOutcome implements Stage.

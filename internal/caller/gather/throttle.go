@@ -69,7 +69,7 @@ func (t *throttle) leave(now time.Duration, p Passage) {
 	}
 	switch t.out--; {
 	case !p.Slow && !p.Failed && !p.Refused:
-		t.width += 0.5
+		t.width++
 	case !p.Slow && !p.Failed:
 		t.width += max(0.5/t.width, 0.02)
 	case p.EnteredAt >= t.narrowedAt:

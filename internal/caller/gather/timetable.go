@@ -9,10 +9,11 @@ import (
 )
 
 const (
-	// A flight with PaidPiece points for each range costs no more for its entries than for those, and so need not wait.
-	// One with FullWavePiece leaves even though it then shares no sync.
-	PaidPiece, FullWavePiece = 1024, 8192
-	// A carried gatherer may spend a tenth of a core on calling its ranges, which takes RangeBeat of the beat for each.
+	// PaidPiece points for each range cost as much as a flight's entries, so one that has them need not wait for the beat.
+	PaidPiece = 1024
+	// FullWavePiece points for each range leave even though they then share no sync.
+	FullWavePiece = 8192
+	// RangeBeat of the beat for each of its ranges lets a carried gatherer call them on a tenth of a core.
 	RangeBeat = 2500 * time.Microsecond
 	// SenderMemory is how long a sender that came before is waited for.
 	SenderMemory = 2 * time.Second

@@ -93,6 +93,9 @@ func (l *LookUp) IsAlone(entry string) bool {
 	return !shared && l.aside.Failure == nil && len(l.aside.Gaps) == 0
 }
 
+// HasFailed is for one that has ended, and reports whether another might read more.
+func (l *LookUp) HasFailed() bool { return l.aside.Failure != nil || l.aside.Unread() != nil }
+
 // Close ends its calls.
 func (l *LookUp) Close() { l.aside.Scan.Close() }
 
