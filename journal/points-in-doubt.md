@@ -32,7 +32,8 @@ Each point has the era of the offer in which it was first doubted, or zero.
 A new client knows none. At first it learnt one from the refusal of its first offer. By way of a courier that cost a trip: 30 new clients' writes took 7 trips, where the story allows 6.
 Now it asks its courier, which answers from the replies that it has carried. The plan could have had the era instead, but the node that gives a plan may never have gathered.
 
-An era is only as fresh as the client's last answer. So the delete that makes a write unknown may have ended before the write began.
+An era is only as fresh as the client's last answer. So the delete that makes a write unknown may have ended before the write began, which is a [known issue](../docs/known-issues.md).
+A client could forget its era after ten idle seconds. That was not built. It would cost each burst of writes a flight that saves nothing, just when the cluster is coldest, and would still not end the fault: an era that other ranges have told of may be as old.
 
 ## Permits
 
