@@ -7,6 +7,7 @@ import (
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/write"
 	"meterline/internal/cluster/presplit"
+	"meterline/internal/wire/protocol"
 	"meterline/internal/points/keys"
 )
 
