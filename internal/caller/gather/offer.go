@@ -163,6 +163,7 @@ func (o *offers) takeOutcome(sh *Share, reply *protocol.GatherReply, path Path) 
 //
 // In a large cluster a gatherer that fails leaves hundreds of senders in doubt, and their calls would overwhelm its ranges' leaders.
 // A sender may do better for itself only if the points are few, and their gatherer lives but has not reached their ranges, or is the second to fail.
+// Many spans show a cluster in which even those would be hundreds.
 func (o *offers) nextStep(sh *Share, points int, reply *protocol.GatherReply, path Path) protocol.Fate {
 	own := &o.all[sh.Number]
 	if path == CourierLost || reply.Reaches {
@@ -172,7 +173,7 @@ func (o *offers) nextStep(sh *Share, points int, reply *protocol.GatherReply, pa
 	if !onlyLost {
 		o.cutOff = append(o.cutOff, sh.Gatherers[0])
 	}
-	if own.failed++; !sh.HasCourier() || points < ManyPieces && (!reply.Gone || own.failed > 1) {
+	if own.failed++; !sh.HasCourier() || points < ManyPieces && (!reply.Gone || own.failed > 1 && len(o.all) < ManyPieces) {
 		return protocol.Alone
 	}
 	if reply.Gone || !onlyLost {
@@ -220,7 +221,8 @@ func (o *offers) Close() {
 	}
 	if o.Passage != nil {
 		refused := slices.ContainsFunc(o.Shares, func(sh *Share) bool { return sh.Refusals > 0 })
-		o.Passage.Failed = o.Now >= o.Deadline && (refused || len(o.Shares) > max(len(o.all)/fewLate, 1))
+		hadTime := o.Now >= o.Passage.EnteredAt+carriedBeats*o.Pace
+		o.Passage.Failed = o.Now >= o.Deadline && hadTime && (refused || len(o.Shares) > max(len(o.all)/fewLate, 1))
 	}
 	o.Dispatch.Close()
 }
