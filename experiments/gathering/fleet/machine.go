@@ -140,6 +140,7 @@ func (m *machine) serve(call *route.Call, send func([]byte)) {
 
 func planNow() *protocol.GatherPlan {
 	told := plan
+	_ = told.Era.Set(version(), era) // version 6 has none
 	if now < began+*presplit {
 		format.Put(&told.Youth, protocol.Youth{Presplitting: true})
 	}
@@ -270,7 +271,7 @@ func list(id cluster.RangeID, entries batch.Batch) (sifted bool, familiar []uint
 	return listed[id] > entriesToSift, familiar
 }
 
-// era is every range's fence. No client knows it at the start.
+// era is every range's fence.
 const era = 1
 
 func isGatherers(piece *protocol.WritePiece) bool {
