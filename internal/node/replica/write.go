@@ -367,7 +367,8 @@ func (s *seat) takeEntry(limit int) (entry []Write, mayClose bool) {
 	waiting, mixed := q.queued[:0], mixture{}
 	for _, w := range q.queued {
 		size, order := w.Weight, ordering.InALaterEntry
-		if bytes < limit && !s.leader.deletes.Holds(s.host.now, w.forDeletes()) && !s.putsOff(func() bool { return s.state.LeavesDebt(&w.Write) }) && mixed.with(&w).allowed() && !(mayClose && w.isGathered()) {
+		if bytes < limit && !s.leader.deletes.Holds(s.host.now, w.forDeletes()) && !s.putsOff(func() bool { return s.state.LeavesDebt(&w.Write) }) &&
+			mixed.with(&w).allowed() && (!mayClose || !w.isGathered()) {
 			order = s.orderOf(&w, commit)
 		}
 		q.queuedBytes, size = q.queuedBytes+w.Weight-size, w.Weight // adds may have been traced again
