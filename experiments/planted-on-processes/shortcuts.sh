@@ -10,7 +10,7 @@ declare -A bugs=(
   [torn-piece]='wire/transport/gather.go s/n, err := g.ResponseWriter.Write(p)/p[len(p)-1] = 0\n&/'
   [short-hold]='points/cadence/hold.go s/ \* 5 \/ 2/ * 2/'
   [stale-roll-call]='storage/store/latest.go s/ && layers\[0\].through <= c.through//'
-  [wave-hides-refusals]='caller/gather/cargo.go s/if c.saved == c.merged.Len() {/if c.saved > 0 {/'
+  [relay-hides-refusals]='caller/gather/load.go s/case p.fate == protocol.Saved:/case p.fate != protocol.Expired:/'
   [sql-hides-failure]='sql/execute/remote.go s/} else if err != nil {/} else if false {/'
   [never-vouch]='node/replica/farewell.go s/if vouching < needed /if vouching < 9+needed /'
   [copy-outlives-delete]='storage/store/changes.go s/ || since.Deletion != v.lastDeletion//'

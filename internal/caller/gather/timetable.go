@@ -9,10 +9,11 @@ import (
 )
 
 const (
-	// A flight with PaidPiece points for each range costs no more for its entries than for those, and so need not wait.
-	// One with FullWavePiece leaves even though it then shares no sync.
-	PaidPiece, FullWavePiece = 1024, 8192
-	// A carried gatherer may spend a tenth of a core on calling its ranges, which takes RangeBeat of the beat for each.
+	// PaidPiece points for each range cost a flight as much as its entries do, so that it need not wait.
+	PaidPiece = 1024
+	// FullWavePiece makes it leave even though it then shares no sync.
+	FullWavePiece = 8192
+	// RangeBeat is the part of the beat that each range takes, if a carried gatherer spends a tenth of a core on calling them.
 	RangeBeat = 2500 * time.Microsecond
 	// SenderMemory is how long a sender that came before is waited for.
 	SenderMemory = 2 * time.Second

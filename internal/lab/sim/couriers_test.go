@@ -387,7 +387,6 @@ func TestANewGathererHasTimeToConnect(t *testing.T) {
 	})
 }
 
-
 // Nearly every write of a large cluster has a point in a new range, and a new gatherer's ranges are all such.
 func TestASplitSendsNoOfferRoundAgain(t *testing.T) {
 	byRelay.tell(t, rememberAll, func(w *world) {

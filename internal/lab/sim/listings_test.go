@@ -38,7 +38,6 @@ var listingBugs = []plantedBug{
 	},
 }
 
-
 // registerInVain has the first write of some meters given up once they are registered.
 func (w *world) registerInVain(points []point) {
 	w.giveUpRegistered(points)
