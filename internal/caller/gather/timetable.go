@@ -9,11 +9,11 @@ import (
 )
 
 const (
-	// PaidPiece points for each range cost a flight as much as its entries do, so that it need not wait.
+	// PaidPiece points for each range cost as much as a flight's entries, so one that has them need not wait for the beat.
 	PaidPiece = 1024
-	// FullWavePiece makes it leave even though it then shares no sync.
+	// FullWavePiece points for each range leave even though they then share no sync.
 	FullWavePiece = 8192
-	// RangeBeat is the part of the beat that each range takes, if a carried gatherer spends a tenth of a core on calling them.
+	// RangeBeat of the beat for each of its ranges lets a carried gatherer call them on a tenth of a core.
 	RangeBeat = 2500 * time.Microsecond
 	// SenderMemory is how long a sender that came before is waited for.
 	SenderMemory = 2 * time.Second
