@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"meterline/internal/base/format"
@@ -73,7 +74,11 @@ func PlanOf(entries []TopEntry, nodes, ranges int) *protocol.GatherPlan {
 	if large {
 		weigh(all, nodes, carried)
 	}
-	for _, cut := range cuts(all, least) {
+	firsts := cuts(all, least)
+	if large {
+		firsts = cutAfterDirectory(firsts, all)
+	}
+	for _, cut := range firsts {
 		plan.Spans = append(plan.Spans, protocol.GatherSpan{Start: cut.start, Gatherers: cut.gatherers(duties, entries)})
 	}
 	slices.SortFunc(plan.Spans, func(a, b protocol.GatherSpan) int { return a.Start.Compare(b.Start) })
@@ -251,6 +256,18 @@ func cuts(all []stretch, least float64) []stretch {
 		}
 	}
 	return firsts
+}
+
+// cutAfterDirectory has a span begin with the points. One that had both would gather new meters' entries, and wait for them too.
+func cutAfterDirectory(firsts, all []stretch) []stretch {
+	start := keys.PointSpace.Start
+	next := sort.Search(len(all), func(i int) bool { return start.Less(all[i].start) })
+	if next == 0 || slices.ContainsFunc(firsts, func(s stretch) bool { return s.start == start }) {
+		return firsts
+	}
+	cut := all[next-1]
+	cut.start = start
+	return append(firsts, cut)
 }
 
 func (s *stretch) rank() Rank {
