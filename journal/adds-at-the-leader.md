@@ -12,18 +12,20 @@ The draft took a point for new if it was later than every file. That fails for m
 | Copy each series' newest time at a checkpoint | It holds up the loop, and the comparing would need the series' stream as well as its row. |
 | **Keep the newest time in the row of the head's table** | Successive heads share the table. A row grows from 40 bytes to 48. One walk now finds the new meters and the late points. |
 | **Keep the times of the layers that the table has not seen** (`unseen.go`) | They are drawn when the table begins, or a hole is filled, and never again. Merges would mix in later writes. |
-| **Read the unseen series' newest times in one pass** (`tails.go`) | It is made once look-ups have cost as much. I had thought that a table outlives all but restarts. Every delete and step of retention replaces it too, as do two checkpoints with no write between. |
+| Read the unseen series' newest times in one pass | It mended the start, and left a replay at a page for each point. I had thought that a table outlives all but restarts. Every delete and step of retention replaces it too, as do two checkpoints with no write between. |
+| **Read a busy stretch of time into a hash table** (`lookups.go`) | It is made once look-ups have cost as much, with about eight points of each series, and serves both. |
 | **Find a repeat in the head by its id** | A scan walked through all the series between two that were wanted. |
 
-`BenchmarkCompare` has 200,000 series, and pieces of a thousand random ones. Cells are nanoseconds a point, from single runs at a load of 58 on 32 cores. The last two changes each mend one cell.
+`BenchmarkCompare` has 200,000 series, and pieces of a thousand random ones. Cells are nanoseconds a point, from single runs at a load of 58 on 32 cores. Those by a table are from a load of 80, when the first column took twice as long.
 
 | the store | the look for new meters alone | new readings | repeats |
 |---|---|---|---|
 | All in the head | 61 to 78 | 89 to 107 | 34,700 by a scan, and 570 by id |
-| Flushed | 78 to 86 | 78 to 115 | 10,900 to 12,500 |
-| With a new table, in mid-period | 460 to 600 | 14,100 without the pass, and 850 with it | 11,300 to 13,900 |
+| Flushed | 78 to 86 | 78 to 115 | 10,900 to 12,500 by pages, and 1,070 by a table |
+| With a new table, in mid-period | 460 to 600 | 14,100 by pages, and 1,600 by a table | 11,300 to 13,900 by pages, and 1,640 by a table |
 
-A repeat of a flushed reading still costs a page. That is open: a collector that sends an hour again, scattered, costs its leaders 11 s of CPU for a million points.
+I first left flushed repeats at a page each, as rare. A model then sent a whole utility's readings again on 16 servers, minutes later, and [27 to 79% of the batches failed](bugs/a-replay-costs-a-page-for-each-point.md).
+Points that are scattered over times as well as meters still cost a page each.
 
 ## When a leader judges
 

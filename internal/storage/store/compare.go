@@ -53,7 +53,7 @@ func (s *Store) Compare(b batch.Batch) (c Comparison) {
 	var unknown strangers
 	var wanted suspects
 	var held head.Held
-	tails := s.tails.knownFor(v)
+	tables := s.lookUps.tablingOf(v)
 	v.head.FindUnusual(b, floor, func(u *head.Unusual) {
 		if u.Stranger {
 			unknown.add(u.Position, u.Series)
@@ -61,14 +61,18 @@ func (s *Store) Compare(b batch.Batch) (c Comparison) {
 		switch times := (window{u.Times[0], u.Times[len(u.Times)-1]}); {
 		case v.mayLack(u.Series, times):
 			c.Unknown = append(c.Unknown, u.Position)
-		case !u.Late && (!v.unseen.meets(times) || tails.precede(u.Series, times.first)):
+		case !u.Late && !v.unseen.meets(times):
 		case u.Held(&held) != nil:
 			c.Unknown = append(c.Unknown, u.Position)
 		default:
 			for i, time := range u.Times {
-				if held.Found[i] {
-					c.note(Place{u.Position, time}, u.Values[i], held.Values[i])
-				} else if v.layersMayHave(time) {
+				value, found, known := held.Values[i], held.Found[i], true
+				if !found {
+					value, found, known = tables.find(u.Series, time, u.Late)
+				}
+				if found && known {
+					c.note(Place{u.Position, time}, u.Values[i], value)
+				} else if !known && v.layersMayHave(time) {
 					wanted.add(u, i)
 				}
 			}
@@ -125,7 +129,6 @@ type suspects struct {
 type suspect struct {
 	position uint32
 	series   []byte
-	late     bool
 	run.Points
 }
 
@@ -133,7 +136,7 @@ type suspect struct {
 func (s *suspects) add(u *head.Unusual, i int) {
 	if n := len(s.list); n == 0 || s.list[n-1].position != u.Position {
 		s.names = append(s.names, u.Series...)
-		s.list = append(s.list, suspect{position: u.Position, series: s.names[len(s.names)-len(u.Series):], late: u.Late})
+		s.list = append(s.list, suspect{position: u.Position, series: s.names[len(s.names)-len(u.Series):]})
 	}
 	s.points.Times, s.points.Values = append(s.points.Times, u.Times[i]), append(s.points.Values, u.Values[i])
 	last, end := &s.list[len(s.list)-1], len(s.points.Times)
@@ -154,11 +157,8 @@ func byEpochs(a, b suspect) int {
 // lookUp adds to c what reading the suspects shows.
 func (s *Store) lookUp(v *view, wanted *suspects, c *Comparison) {
 	var all []uint32
-	var unseen []int64
 	for _, each := range wanted.list {
-		if all = append(all, each.position); !each.late {
-			unseen = append(unseen, each.Times[0])
-		}
+		all = append(all, each.position)
 	}
 	var found Comparison
 	if s.engine.unlessHung(func() {
@@ -171,9 +171,7 @@ func (s *Store) lookUp(v *view, wanted *suspects, c *Comparison) {
 			s.compareInOneScan(rest[:n], &found)
 			rest = rest[n:]
 		}
-		if len(found.Equal)+len(found.Differing) < len(unseen) {
-			s.noteLookUps(v, unseen)
-		}
+		s.noteLookUps(v, wanted.list)
 	}) {
 		c.Differing, c.Equal, all = append(c.Differing, found.Differing...), append(c.Equal, found.Equal...), found.Unknown
 	}

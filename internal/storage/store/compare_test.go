@@ -61,7 +61,10 @@ func (r *rig) readsFor(points ...point) bool {
 	close(hung)
 	r.engine.options.Go = func(func()) {}
 	r.engine.reads.hung.Store(&hung)
-	defer r.engine.reads.hung.Store(nil)
+	defer func() {
+		r.engine.options.Go = nil
+		r.engine.reads.hung.Store(nil)
+	}()
 	return len(r.store.Compare(encode(points)).Unknown) > 0
 }
 
@@ -92,12 +95,48 @@ func TestANextReadingIsComparedWithNoFile(t *testing.T) {
 		t.Error("after a start, only the times that the files have are to be looked for")
 	}
 	r.store.Compare(encode([]point{at(seriesKey(1, 4, "kw"), epoch+hour, 1)}))
-	if r.readsFor(at(late, epoch+hour, 2)) || !r.readsFor(at(early, epoch+hour, 2)) {
-		t.Error("after a first look, only the readings that the files have are to be looked for")
+	if r.readsFor(at(late, epoch+hour, 2), at(early, epoch+hour, 2)) {
+		t.Error("the readings of a time that has been looked at are looked for again")
 	}
 	r.write(at(early, epoch+2*hour, 3), at(early, epoch+3*hour, 4))
 	if r.flush(); r.readsFor(at(late, epoch+2*hour, 2)) {
 		t.Error("files that were written since the start are looked in")
+	}
+}
+
+func TestAReplayIsComparedByTablesUntilThoseAreOutOfDate(t *testing.T) {
+	r := newRig(t, Options{})
+	const meters, step = 640, hour / 60
+	r.write(feederReadings(1, meters, epoch, epoch+hour, step)...)
+	r.flush()
+	looks, rng := 0, rand.New(rand.NewPCG(1, 1))
+	for time := int64(epoch); time < epoch+hour; time += step {
+		for some := range slices.Chunk(rng.Perm(meters), 32) {
+			var points []point
+			for _, meter := range some {
+				points = append(points, readings(seriesKey(1, meter, "kw"), time, time+1, step)...)
+			}
+			if r.readsFor(points...) {
+				looks++
+			}
+			if got := r.store.Compare(encode(points)); len(got.Equal) != len(points) {
+				t.Fatalf("a repeat gives %+v", got)
+			}
+		}
+	}
+	if looks > 60/tabledPerSeries+2 {
+		t.Errorf("%d pieces were looked for in the files", looks)
+	}
+	series := seriesKey(1, 7, "kw")
+	last := readings(series, epoch+hour-step, epoch+hour, step)
+	r.write(at(series, last[0].key.Time, -1))
+	if r.flush(); len(r.store.Compare(encode(last)).Differing) != 1 {
+		t.Error("a table hides a correction")
+	}
+	other := readings(seriesKey(1, 8, "kw"), epoch+hour-2*step, epoch+hour-step, step)
+	r.store.Delete(r.next(), Deletion{Selection: keys.All(keys.Under(other[0].key.Series))})
+	if len(r.store.Compare(encode(other)).Equal) != 0 {
+		t.Error("a table hides a delete")
 	}
 }
 

@@ -266,6 +266,7 @@ func (e *Engine) Age() {
 		s.ageDeletions()
 		s.ageFilter()
 		s.ageRoster()
+		s.lookUps.age()
 		bytes += s.excerpts.age(s.view.Load(), e.options.ShareAfter/2)
 	}
 	e.excerptBytes.Store(bytes)

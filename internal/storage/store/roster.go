@@ -56,7 +56,7 @@ func nameOfPair(pair []byte) pairName {
 
 // rosterFor returns nil unless so many more look-ups make one worth having.
 func (s *Store) rosterFor(v *view, lookUps int) *roster {
-	wanted := s.lookUps.Add(int64(lookUps))*rosterShare > int64(v.series)
+	wanted := s.pairLookUps.Add(int64(lookUps))*rosterShare > int64(v.series)
 	r := s.roster.Load()
 	switch {
 	case r != nil && r.head == v.head:
@@ -70,22 +70,20 @@ func (s *Store) rosterFor(v *view, lookUps int) *roster {
 }
 
 func (s *Store) ageRoster() {
-	s.tails.age()
-	v, lookUps := s.view.Load(), s.lookUps.Load()
-	s.lookUps.Store(lookUps / 2)
+	v, lookUps := s.view.Load(), s.pairLookUps.Load()
+	s.pairLookUps.Store(lookUps / 2)
 	if r := s.roster.Load(); r != nil && (r.head != v.head || 4*lookUps*rosterShare <= int64(v.series)) {
 		s.roster.Store(nil)
 	}
 }
 
-// rosterRoom returns how many more pairs and series the rosters and tails may have between them.
+// rosterRoom returns how many more pairs the rosters may have between them.
 func (e *Engine) rosterRoom() int {
 	room := e.options.InheritedBytes / rosterPairBytes
 	for _, s := range e.Stores() {
 		if r := s.roster.Load(); r != nil {
 			room -= r.size.Load()
 		}
-		room -= int64(s.tails.size())
 	}
 	return int(room)
 }

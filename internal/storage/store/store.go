@@ -18,8 +18,8 @@ type Store struct {
 	edition      atomic.Uint64
 	filter       atomic.Pointer[meterFilter]
 	roster       atomic.Pointer[roster]
-	lookUps      atomic.Int64
-	tails        tails
+	pairLookUps  atomic.Int64
+	lookUps      lookUps
 	load         loadSampler
 	excerpts     excerpts
 	changes      changes
