@@ -231,12 +231,14 @@ func (f *flight) clearJams() {
 
 // isOutOfReach reports whether a piece's senders might do better than this node.
 func (f *flight) isOutOfReach(p *write.Piece, leg *leg) bool {
+	// In a large cluster a leader has too few of one gatherer's pieces to show that it answers. It is only busy if its seats name it, and it answers a Hello.
+	if f.times.isLarge() && p.ReferredAt != 0 && !f.Due(p.ReferredAt+rangePatience) {
+		if p.LeaderAliveAt(&f.Env, f.leftAt+hedgeAfter) >= f.leftAt+hedgeAfter || !f.Due(f.leftAt+hedgeAfter+rangePatience) {
+			return false
+		}
+	}
 	// Each piece that is given back costs a call from every sender, so many that are being answered, however slowly, are waited for.
 	if !f.Due(f.leftAt+rangePatience) || f.pieces >= ManyPieces && (f.times.carried || !f.Due(max(f.movedAt+rangePatience, f.times.warmAt))) {
-		return false
-	}
-	// In a large cluster a leader has too few of one gatherer's pieces to show that it answers, so its seats' word is taken.
-	if f.times.isLarge() && p.ReferredAt != 0 && !f.Due(p.ReferredAt+rangePatience) {
 		return false
 	}
 	if answers, congested := f.Router.LeaderOf(f.Now, p.Route); answers && (congested || p.HeldAt != 0) {

@@ -34,6 +34,9 @@ type bench struct {
 	// lead returns the result of a piece, and how long it takes. With no result the call breaks.
 	lead    func(*protocol.WritePiece) (*protocol.WriteResult, time.Duration)
 	replies []func() (done bool)
+	// unreached is a node that answers no call, but for Hellos if answersHellos is set.
+	unreached     string
+	answersHellos bool
 	// pieces are all of points that have been sent.
 	pieces []protocol.WritePiece
 }
@@ -82,6 +85,9 @@ func (s *benchStream) SendAfter(time.Duration) { s.Send() }
 
 func (s *benchStream) Send() {
 	answer, wait := routetest.Encode(&protocol.LocateReply{Routes: s.routes, Plan: new(protocol.GatherPlan)}), time.Duration(0)
+	if s.call.Addr == s.unreached {
+		return
+	}
 	if s.call.Method == protocol.MethodWrite {
 		answer, wait = s.write(routetest.Decode[protocol.WriteRequest](s.call.Request))
 	}
@@ -124,6 +130,11 @@ func (b *bench) runFor(length time.Duration) {
 			b.tasks[i].Step(b.now)
 		}
 		b.tasks = slices.DeleteFunc(b.tasks, Task.Done)
+		for _, addr := range b.router.Probes() {
+			if addr != b.unreached || b.answersHellos {
+				b.router.Reached(b.now, addr, true)
+			}
+		}
 	}
 }
 
@@ -323,6 +334,22 @@ func TestASlowRangeGetsFewPiecesAndHoldsUpNoOther(t *testing.T) {
 	}
 	if slices.ContainsFunc(slow, func(a *answered) bool { return a.fates == nil }) {
 		t.Error("an offer is not answered")
+	}
+}
+
+// Its seats name the leader, and the one that is asked to pass the piece on does not reach it either.
+func TestACarriedFlightWaitsOnlyForALeaderThatItReaches(t *testing.T) {
+	for _, onlyBusy := range []bool{false, true} {
+		b := newBench(t, true)
+		b.unreached, b.answersHellos = b.routes[1].Seats[0].Node.Addr, onlyBusy
+		b.lead = func(*protocol.WritePiece) (*protocol.WriteResult, time.Duration) {
+			return &protocol.WriteResult{Fault: protocol.Fault{Code: protocol.NotLeader, Routes: b.routes[1:2]}}, 0
+		}
+		a := b.offer(5, reading{1, 1, 10})
+		b.finish()
+		if b.expect(a, protocol.Doubted); onlyBusy != (a.took > 2*time.Second) {
+			t.Errorf("with a leader that is only busy %v, the answer took %s", onlyBusy, a.took)
+		}
 	}
 }
 

@@ -159,6 +159,23 @@ func (p *delivery) leaderIsBusy(e *route.Env) bool {
 	return !e.Due(p.NextAt)
 }
 
+// LeaderAliveAt returns when the node that leads its range last answered anything, if that has an attempt. It is asked, unless it has since then.
+func (p *delivery) LeaderAliveAt(e *route.Env, since time.Duration) time.Duration {
+	if p.Route == nil {
+		return 0
+	}
+	leader, _ := p.Route.Seat(p.Route.Leader)
+	at := slices.IndexFunc(p.open, func(call *route.Call) bool { return call.Addr == leader.Node.Addr })
+	if at < 0 {
+		return 0
+	}
+	aliveAt := e.Router.AliveAt(p.open[at])
+	if aliveAt < since {
+		e.Router.Probe(e.Now, p.open[at])
+	}
+	return aliveAt
+}
+
 // recheckLeader is for when a node has no room for the piece. It refuses a call unread, and so cannot say that the lead has moved.
 // A search can. To send the piece to another seat would have it relayed past a true leader's door.
 func (p *delivery) recheckLeader(e *route.Env) {

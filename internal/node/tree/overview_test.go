@@ -35,3 +35,18 @@ func TestASeatThatHushesASpeakerTakesOverAtOnce(t *testing.T) {
 		t.Error("no seat speaks for the range")
 	}
 }
+
+func TestTheRangesOfAPresplitAreCountedWhileTheyMove(t *testing.T) {
+	tr := newTree(0, nil)
+	whole := &Summary{Totals: Totals{Nodes: 5, Ranges: 9}}
+	whole.Seams.add(keys.Everything)
+	tr.conclude(whole, true)
+	for _, c := range []struct{ counted, believed int }{{18, 9}, {540, 540}} {
+		moving := &Summary{Totals: Totals{Nodes: 5, Ranges: c.counted}, Seams: whole.Seams}
+		moving.Seams.add(keys.Span{Start: startAt(1), End: startAt(c.counted)})
+		tr.now += minBeat
+		if tr.conclude(moving, true); tr.totals().Ranges != c.believed {
+			t.Errorf("of %d ranges, %d are believed", c.counted, tr.totals().Ranges)
+		}
+	}
+}

@@ -125,3 +125,13 @@ func TestNoNodeHasTwoDutiesOrMorePartnersInALargerCluster(t *testing.T) {
 		}
 	}
 }
+
+func TestNoSpanOfALargeClusterHasBothEntriesAndPoints(t *testing.T) {
+	const nodes = 200
+	top := topOf(rand.New(rand.NewPCG(1, 0)), 5*nodes)
+	top[0].Route.Span.Start = keys.Everything.Start
+	spans := PlanOf(top, nodes, 5*nodes).Spans
+	if !slices.ContainsFunc(spans, func(s protocol.GatherSpan) bool { return s.Start == keys.PointSpace.Start }) {
+		t.Errorf("no span begins with the points: %v", spans)
+	}
+}
