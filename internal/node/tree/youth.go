@@ -16,7 +16,7 @@ const stragglers = 20
 // youth is the tree's part in presplitting.
 type youth struct {
 	own Presplitting
-	// roll is the whole cluster's, if this machine or one below it has called for that.
+	// roll is the whole cluster's, at the summit, or if this machine or one below it has called for that.
 	roll format.Field[format.V6, Roll]
 }
 
@@ -45,9 +45,9 @@ func (t *Tree) Roll() []cluster.Node {
 	return slices.CompactFunc(roll, func(a, b cluster.Node) bool { return a.Name == b.Name })
 }
 
-// rollBelow is unset unless some machine calls the roll.
+// rollBelow is unset unless some machine calls the roll, or soon may. To ask for it first would keep a cold start waiting for two more beats.
 func (t *Tree) rollBelow() (below format.Field[format.V6, Roll]) {
-	if totals := t.totals(); totals.presplitting().Callers == 0 {
+	if totals := t.totals(); totals.presplitting().Callers == 0 && !presplit.Young(totals.Nodes, totals.Ranges, totals.Bytes) {
 		return below
 	}
 	var roll Roll
