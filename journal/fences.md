@@ -37,6 +37,14 @@ Opening only on demand would cost an ordinary cluster nothing at all. But every 
 
 An `Open` names the entry that its leader had applied when the raise began, in place of the one that closed the range. One raise then opens both fences, and still gives an era to the earlier closings if a later one has come.
 
+## Stale adds in a cold start
+
+On [120 servers](relay-on-120-servers.md), 3.0 million adds were stale with no delete and no moved meter. The counters do not say why. We infer two causes, and each has a story that failed before its mend.
+
+- A gatherer had listed a meter, and its sender then wrote it directly, as 201,000 points in doubt were. The directory took the repeat for a familiar meter, and with undeclared ids the look-up could not say otherwise. So the write closed its range.
+  The look-up now reads a meter's first two entries. That tells whether it has another, and stays short for an id that is on thousands of feeders.
+- A first offer had no era, or one from before the directory's fence. A plan now brings the newest that its node has logged.
+
 ## The planted bugs
 
 Each of the 26 rules is planted, four of them in two ways. Where the log checks again what the leader has, both checks are taken out. No story failed without its bug, except by its own mistakes: one expected a reading twice in an answer by meter, and one counted a raise from its own set-up.

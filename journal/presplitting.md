@@ -61,6 +61,23 @@ Now only scattered writes send samples or wait, a client waits for 15 s in all, 
 
 Planners also had rolls of 451 to 483 nodes. Each then deals its own ring, so a node may have more than 16 partners.
 
+## The seconds before and after the moves
+
+On [120 servers](relay-on-120-servers.md) the first plan came after 4.2 s, and the count of ranges some 5 s after the last moves. The simulator shows both at that size, with `-cold-machines 120`.
+
+- The roll took three beats of a second: the call went up and down, and then the names did. A young cluster now gathers them at every beat. While it is young, that costs its summit a name and an address a second for each node.
+- Moves change uplinks, so the count of machines wavers between 116 and 122, and the summit made no overview until it had been steady for 3 s. While ranges are placed, it now keeps the last count if the new one is within a twentieth.
+  I first did that from the first split. The few machines that were missed then led all the plans, and the cluster said for 4 to 7 s that it was not presplitting. So it waits for as many ranges as machines.
+
+| simulated seconds, on 120 machines | first split | moves end | writes are let in |
+|---|---|---|---|
+| Before, seed 1 | 4 | 11 | 13 |
+| With a doubled count of ranges believed at once, seed 1 | 4 | 11 | 15 |
+| And the roll at hand, seeds 1 and 2 | 1, 1 | 8, 9 | 13, 12 |
+| And a wavering count kept, seeds 1 to 3 | 1, 1, 1 | 8, 9, 8 | 10, 12, 10 |
+
+The simulated writes bring all their samples at once. Real ones need about 2 s to fill a pool. The 2 to 3 s that remain after the moves are the reports' way up and down, and a new summit's wait when the first range has moved.
+
 ## What else was tried
 
 | idea | verdict |

@@ -133,6 +133,7 @@ func (a *audit) hidesOutage(totals *Totals, missing int, now, settle time.Durati
 // conclude is a summit's beat. Until it is sure that it is one, it only watches.
 func (t *Tree) conclude(sum *Summary, sure bool) {
 	settle := 2*t.beat() + time.Duration(sum.Totals.Relays)*reportLead/2
+	t.overlookUplinkChanges(&sum.Totals)
 	missing := t.audit.watch(sum, t.now, settle)
 	ranges := t.audit.ranges(sum.Totals.Ranges+missing, t.now, 2*downlinkBeats*t.beat()+settle)
 	hides := t.audit.hidesOutage(&sum.Totals, missing, t.now, settle)

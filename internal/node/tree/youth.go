@@ -62,6 +62,16 @@ func (t *Tree) rollBelow() (below format.Field[format.V6, Roll]) {
 	return below
 }
 
+// overlookUplinkChanges keeps a count of machines that is nearly the last one. While ranges are placed, a few are missed or counted
+// twice at every beat. No overview would be made until that had long ended, and writes wait for one.
+// With fewer ranges than machines, those that are missed may have all the plans.
+func (t *Tree) overlookUplinkChanges(sum *Totals) {
+	last := t.totals()
+	if last.presplitting().Ranges > 0 && sum.Ranges >= last.Nodes && max(sum.Nodes-last.Nodes, last.Nodes-sum.Nodes) <= last.Nodes/stragglers {
+		sum.Nodes = last.Nodes
+	}
+}
+
 func (a *Totals) presplitting() Presplitting {
 	sum, _ := a.Presplitting.Get()
 	return sum
