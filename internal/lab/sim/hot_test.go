@@ -18,10 +18,12 @@ func TestALeaderCutsARangeWhereAnotherKeeperIsRead(t *testing.T) {
 		hot := keys.Feeders("4", "5")
 		request, err := (&protocol.ScanRequest{Range: r.ID, Selection: keys.Selection{Span: hot, From: keys.MinTime, To: keys.MaxTime}}).MarshalMsg(nil)
 		w.complain(err)
-		for range 3000 {
-			w.after(w.upTo(3*time.Second), func() { w.resend(r.keepers[0].self.Addr, &exchange{method: protocol.MethodScan, request: request}) })
+		// A keeper's last report may be 2.25 s old, and its rates a second older.
+		const lasts = 5 * time.Second
+		for range lasts / time.Millisecond {
+			w.after(w.upTo(lasts), func() { w.resend(r.keepers[0].self.Addr, &exchange{method: protocol.MethodScan, request: request}) })
 		}
-		w.runFor(3 * time.Second)
+		w.runFor(lasts)
 		w.insist(pointsRange, "the leader is asked", func(now *target) bool {
 			return now.order(func(led *replica.LedRange) bool {
 				if at, ok := led.Middle(true); !ok || !hot.Contains(at) || led.WideShare < 0.9 {
