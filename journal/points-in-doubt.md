@@ -30,7 +30,7 @@ Each point has the era of the offer in which it was first doubted, or zero.
 ## Learning the era
 
 A new client knows none. At first it learnt one from the refusal of its first offer. By way of a courier that cost a trip: 30 new clients' writes took 7 trips, where the story allows 6.
-Now it asks its courier, which answers from the replies that it has carried. The plan could have had the era instead, but the node that gives a plan may never have gathered.
+So for a while it asked its courier first. That went again once the plan had the era, from the fences of its node's own seats.
 
 An era is only as fresh as the client's last answer. So the delete that makes a write unknown may have ended before the write began, which is a [known issue](../docs/known-issues.md).
 A client could forget its era after ten idle seconds. That was not built. It would cost each burst of writes a flight that saves nothing, just when the cluster is coldest, and would still not end the fault: an era that other ranges have told of may be as old.
@@ -46,10 +46,9 @@ The draft gave a parcel up 1.4 s after its node's last frame, and 1.9 s on a fir
 | given up after | one silent node | two |
 |---|---|---|
 | 1.4 s; first calls 1.9 | 2.0 s in the first seed that failed | over 3 s |
-| 1.2 s, which is two frames; first calls 1.5 | 1.3 to 2.1 s | 2.8 to 3.7 s |
-| **Likewise, and 1 s for a parcel with no points** | Within 1.9 s | Within 3 s if they are met when asking for the era, and otherwise up to 3.4 s |
+| **1.2 s, which is two frames; first calls 1.5** | Within 1.9 s in all 16 runs | 3.1 to 3.3 s in 5 of 16, where 3 is the limit |
 
-So two silent nodes can still use up a write's time, and `TestKnownBugTwoSilentGatherersUseUpAWritesTime` now pauses them when they have its points. A shorter wait would mend it, but a slowed host misses one frame often.
+So two silent nodes can still use up a write's time, as `TestKnownBugTwoSilentGatherersUseUpAWritesTime` shows. It once seemed mended, but only because its pauses struck the request for the era. A shorter wait would mend it, but a slowed host misses one frame often.
 To ask the next candidate for a Hello meanwhile was not tried: Hellos would again grow with trouble.
 
 **A wrong guess.** In a storm, three writes in a row lost over a second at one paused courier, and it seemed that silence left no mark without Hellos. It did. But all three couriers were down, and suspects were only put last.

@@ -13,7 +13,7 @@ import (
 // So in a large cluster a write hands all its requests to one courier. That makes one trip to each gatherer for all its writes.
 //
 // A courier decides nothing. To a sender it is only a network, which may delay a request or lose an answer.
-// It tells new clients the era, which they could learn no sooner from a gatherer. See journal/couriers.md.
+// See journal/couriers.md.
 
 const (
 	// tripLife bounds the time from a trip's first item to its last answer.
@@ -117,9 +117,6 @@ func (g *Gatherer) carry(item protocol.ParcelItem, answer func(*protocol.GatherR
 		return Refuse(protocol.Invalid, "so many points are not carried")
 	case g.bytes+bytes > g.maxBytes, !item.Begun && g.bytes > g.maxBytes/2:
 		return Refuse(protocol.Overloaded, Behind)
-	}
-	if !item.Request.Era.IsZero() && len(item.Request.Batch) == 0 && g.sender.newestEra() != 0 { // a new client only wants the era
-		return g.newReply()
 	}
 	if reply := g.Former.FromStock(now, addr, &item); reply != nil {
 		return reply

@@ -75,12 +75,9 @@ func (o *offers) Step(maySend bool) (over bool) {
 }
 
 // mayBegin offers nothing while a gatherer is too busy, so that an overload refuses whole writes.
-// By way of couriers, permits would double a write's trips. The client's window does their job, and only one that knows no era asks first.
+// By way of couriers, permits would double a write's trips. The client's window does their job.
 func (o *offers) mayBegin() bool {
-	if o.Carried {
-		return o.sender.newestEra() != 0 || slices.ContainsFunc(o.all, func(own offering) bool { return own.permitted })
-	}
-	return !slices.ContainsFunc(o.Shares, func(sh *Share) bool { return !o.all[sh.Number].permitted && o.AwaitsLeave(sh) })
+	return o.Carried || !slices.ContainsFunc(o.Shares, func(sh *Share) bool { return !o.all[sh.Number].permitted && o.AwaitsLeave(sh) })
 }
 
 func (o *offers) send(sh *Share) {
@@ -96,7 +93,7 @@ func (o *offers) send(sh *Share) {
 	own.era, own.loaded = o.eraFor(sh), o.Begun
 	o.Rounds.Fail(request.Era.Set(o.Router, protocol.EraStamp(own.era)))
 	if o.Rounds.Failure == nil && (!own.loaded || o.Load(request, sh, protocol.Again)) {
-		o.Ask(sh, request, own.loaded && own.count == 0)
+		o.Ask(sh, request, own.count == 0)
 	}
 }
 

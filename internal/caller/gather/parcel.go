@@ -98,10 +98,7 @@ func (p *parcel) isSilent(e *route.Env, life time.Duration) bool {
 	}
 	// Hellos would come thickest just when a node is behind. Its frames, of any parcel, show as well that it lives.
 	if pace == protocol.MaxWavePace && !p.items[0].Request.Era.IsZero() {
-		silence := flow.Memory
-		if p.hasOffer { // to give up anything else costs nothing
-			silence = max(2*frameGap(pace), patience)
-		}
+		silence := max(2*frameGap(pace), patience)
 		sentAt, _ := e.Router.Progress(p.call)
 		return e.Due(max(p.call.Started, e.Router.AliveAt(p.call))+silence) || sentAt != 0 && e.Due(sentAt+life+patience)
 	}

@@ -7,8 +7,8 @@ import (
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/write"
 	"meterline/internal/cluster/presplit"
-	"meterline/internal/wire/protocol"
 	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 // A scattered write has a few points for each of many ranges. It offers them to gatherers, one for each span of the plan,

@@ -151,9 +151,9 @@ func TestWritesThatShareACourierShareItsCalls(t *testing.T) {
 
 func TestACourierThatFailsIsPassedOver(t *testing.T) {
 	for name, strike := range map[string]func(*machine){"killed": func(m *machine) { m.stop(true) }, "paused": func(m *machine) { m.paused = true }} {
-		for _, offered := range []bool{false, true} {
+		for offered, told := range map[bool]paths{false: byTickets, true: bothPaths} { // each of the relay's parcels has an offer
 			t.Run(fmt.Sprint(name, " with an offer: ", offered), func(t *testing.T) {
-				bothPaths.carried(t, 3, func(w *world) {
+				told.carried(t, 3, func(w *world) {
 					w.weather.intercept = func(to *machine, x *exchange) bool {
 						if x.method == protocol.MethodParcel && carriesPoints(x.method, x.request) == offered {
 							w.weather.intercept = nil

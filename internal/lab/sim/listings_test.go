@@ -167,16 +167,23 @@ func TestAColdStartEndsThoughNoWriteHasTimeForASequel(t *testing.T) {
 		var collect func(points []point)
 		collect = func(points []point) {
 			c := w.newClient()
-			offered := map[keys.Span]bool{}
+			// With no ticket to ask for, only an offer can find that a gatherer is ruled out. The next is then no sequel.
+			spot := func(item protocol.ParcelItem) string {
+				if w.usesTickets() {
+					item.To = ""
+				}
+				return fmt.Sprint(item.Request.Span, item.To)
+			}
+			offered := map[string]bool{}
 			c.detains = func(call *route.Call) bool {
 				items := slices.DeleteFunc(itemsOf(call.Method, call.Request), func(item protocol.ParcelItem) bool { return !offersPoints(&item.Request) })
 				// Each of the simulator's tries has new values, which a relay leaves to their sender if it has saved the last. That must need no registration.
 				direct := call.Method == protocol.MethodWrite && (w.usesTickets() || routetest.Decode[protocol.WriteRequest](call.Request).Pieces[0].Range != pointsRange)
-				if direct || slices.ContainsFunc(items, func(item protocol.ParcelItem) bool { return offered[item.Request.Span] }) {
+				if direct || slices.ContainsFunc(items, func(item protocol.ParcelItem) bool { return offered[spot(item)] }) {
 					return true
 				}
 				for _, item := range items {
-					offered[item.Request.Span] = true
+					offered[spot(item)] = true
 				}
 				return false
 			}

@@ -11,21 +11,16 @@ import (
 	"meterline/internal/wire/protocol"
 )
 
-func isParcel(x *exchange) bool         { return x.method == protocol.MethodParcel }
-func isParcelOfPoints(x *exchange) bool { return isParcel(x) && carriesPoints(x.method, x.request) }
-func isTripOfPoints(x *exchange) bool   { return isTrip(x) && carriesPoints(x.method, x.request) }
+func isParcel(x *exchange) bool       { return x.method == protocol.MethodParcel }
+func isTripOfPoints(x *exchange) bool { return isTrip(x) && carriesPoints(x.method, x.request) }
 
 // The promise is about a second more than a calm write's one beat.
 func TestASilentGathererDelaysACarriedWriteByAboutASecond(t *testing.T) {
-	must(t, writeBesideSilentGatherers(t, 1, protocol.MaxWavePace+1500*time.Millisecond, isParcel, isParcelOfPoints, isTripOfPoints))
-}
-
-func TestTwoSilentCouriersLeaveANewClientTimeToWrite(t *testing.T) {
-	must(t, writeBesideSilentGatherers(t, 2, writeTimeout, isParcel))
+	must(t, writeBesideSilentGatherers(t, 1, protocol.MaxWavePace+1500*time.Millisecond, isParcel, isTripOfPoints))
 }
 
 func TestKnownBugTwoSilentGatherersUseUpAWritesTime(t *testing.T) {
-	knownbug.Shows(t, writeBesideSilentGatherers(t, 2, writeTimeout, isParcelOfPoints, isTripOfPoints))
+	knownbug.Shows(t, writeBesideSilentGatherers(t, 2, writeTimeout, isParcel, isTripOfPoints))
 }
 
 // writeBesideSilentGatherers pauses the first machines that some calls of a carried write reach, and names the seeds in which it took too long.
@@ -60,7 +55,6 @@ func (w *world) timeBesidePauses(silent int, strikes func(*exchange) bool) time.
 	}
 	return w.now - began
 }
-
 
 func TestCouriersThatHaveFallenSilentDelayNoLaterWrite(t *testing.T) {
 	bothPaths.carried(t, 2, func(w *world) {
