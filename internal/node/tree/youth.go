@@ -16,7 +16,7 @@ const stragglers = 20
 // youth is the tree's part in presplitting.
 type youth struct {
 	own Presplitting
-	// roll is the whole cluster's, if this machine or one below it has called for that.
+	// roll is the whole cluster's, at the summit, or if this machine or one below it has called for that.
 	roll format.Field[format.V6, Roll]
 }
 
@@ -45,9 +45,9 @@ func (t *Tree) Roll() []cluster.Node {
 	return slices.CompactFunc(roll, func(a, b cluster.Node) bool { return a.Name == b.Name })
 }
 
-// rollBelow is unset unless some machine calls the roll.
+// rollBelow is unset unless some machine calls the roll, or soon may. To ask for it first would keep a cold start waiting for two more beats.
 func (t *Tree) rollBelow() (below format.Field[format.V6, Roll]) {
-	if totals := t.totals(); totals.presplitting().Callers == 0 {
+	if totals := t.totals(); totals.presplitting().Callers == 0 && !presplit.Young(totals.Nodes, totals.Ranges, totals.Bytes) {
 		return below
 	}
 	var roll Roll
@@ -60,6 +60,16 @@ func (t *Tree) rollBelow() (below format.Field[format.V6, Roll]) {
 	}
 	format.Put(&below, roll)
 	return below
+}
+
+// overlookUplinkChanges keeps a count of machines that is nearly the last one. While ranges are placed, a few are missed or counted
+// twice at every beat. No overview would be made until that had long ended, and writes wait for one.
+// With fewer ranges than machines, those that are missed may have all the plans.
+func (t *Tree) overlookUplinkChanges(sum *Totals) {
+	last := t.totals()
+	if last.presplitting().Ranges > 0 && sum.Ranges >= last.Nodes && max(sum.Nodes-last.Nodes, last.Nodes-sum.Nodes) <= last.Nodes/stragglers {
+		sum.Nodes = last.Nodes
+	}
 }
 
 func (a *Totals) presplitting() Presplitting {
