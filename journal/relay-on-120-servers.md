@@ -31,7 +31,7 @@ Every tenth server is stopped for up to 0.5 s at a time, two fifths of the time.
 
 | phase | took | the limit, and how it is counted | half; 90%; the last | servers | why the last were last |
 |---|---|---|---|---|---|
-| Cold start: cutting and placing 540 ranges | 17 s | 7 s: three rounds of five moves, at 0.45 s | Half of the moves had begun by 10 s; 90% by 13; the last at 23 | 8, 20, 1, 5, **67** | Waiting. The first move came only at 4.7 s. |
+| Cold start: cutting and placing 540 ranges | 17 s | 7 s: three rounds of five moves, at 0.45 s | Half of the moves had begun by 12 s; 90% by 15; the last at 23 | 8, 20, 1, 5, **67** | Waiting. The first move came only at 4.7 s. |
 | Then until batches were saved | To second 40 | 1.2 s: a new meter's trips | An offer spent 2.5 s at its gatherer, and 3.3 at the slowest tenth | 14, 21, 1, 5, **59** | Waiting. Ranges stored 1.2 million points a second, but few batches had all theirs in time. Three million adds were stale, with no delete. |
 | Draining | 13 s, at up to 430 batches a second | | | 11, 18, 1, 5, 67 | |
 | Calm batches | None was sent again | 0.4 s, and 0.7 at p99: a beat at the courier and one at the gatherer | Typical **0.46 s**; slowest 1% **1.10** | 6, 12, 0, 5, 78 | Moves. The ranges split from 540 to 673 meanwhile. The p99 was 0.67 to 0.82 s in five of the seven spells of 5 s. |
