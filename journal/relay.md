@@ -1,15 +1,16 @@
 # The relay
 
-**Checked in Spin, and not yet built.** This entry is what to build from.
+This entry has the rules, the gatherer's side and the runs. Others have [the fences](fences.md), [the leader's side](adds-at-the-leader.md), [the sender's](points-in-doubt.md), and [120 real servers](relay-on-120-servers.md).
 
 **The problem.** A new meter's scattered write needs four trips in turn, and only its sender may go on with it. On 120 servers, a tenth of them slowed, a cold start gave up 1,888 batches of 6,720.
-A draft in which gatherers finish the work themselves gave up none. It had rules 1 to 3 below, in a weaker form. Rules 4 to 6 were only reasoned.
+A draft in which gatherers finish the work themselves gave up none. It had rules 1 to 3 below, in a weaker form. Rules 4 to 6 were only reasoned, so all were checked in Spin first.
 
 **The design.** A scattered point travels as an **add**, which anyone may send, late or twice. A gatherer keeps a queue for its span. At each beat one **flight** takes all that is ready, with one piece for each range.
-What is not taken returns to the queue. Unlisted meters go to the directory once a beat, and their points then join the next flight. Tickets, sequels, receipts and recalls go.
+What is not taken returns to the queue. Unlisted meters go to the directory once a beat, and their points then join the next flight. Tickets, sequels, receipts and recalls serve only until `upgrade finish`.
 
 ## The rules, as checked
 
+Two were [built otherwise](fences.md): a delete by meter only closes the directory, and a record of removals takes the place of the second fence.
 Bold type marks what the first wording lacked. Each name leaves that rule out of [the model](../experiments/gathering/relay.pml), and gives the counterexample beside it. "Late" means after its sender has given up.
 
 **1. An add never changes a value.**
@@ -79,88 +80,80 @@ It has one reading under two feeders, one sender, and any number of corrections,
 - a stored point has its directory entry, and a reading has one value under joined feeders.
 
 **What it leaves out.** Others' acts come one after another, though they overlap the sender's at every step. Direct writes, payments and deletes are single steps, since each has a model or a simulator's stories of its own.
-It has no second scattered sender, no accepted loss, retention, change of ids or upgrade, and no `--skip-directory`. Those are reasoned below, and the simulator must check them. It checks no liveness.
+It has no second scattered sender, no accepted loss, retention, change of ids or upgrade, and no `--skip-directory`. Those are left to the simulator. It checks no liveness.
 
 **What failed.** The first rule for turns had a yield close the range. The model found an add that was offered after the yield, and landed when the turn came back. The other bold rules came from reading the write path for the model, and each was then confirmed by its counterexample.
 With counted eras, two acts by others already took 18 million states. All that matters of an era is whether it is later than the offer's, and that made the number of acts free.
 
-## What it needs
+## The gatherer
 
-The fences were [built otherwise](fences.md), with no second one for removals. All new fields are of version 7. An era is a `whereabouts.Stamp` of the first range, so it rises through an accepted loss too.
+A flight keeps, for each point, a count of open attempts and whether one ended unheard. Counting by piece would be cheaper, but a piece that is cut at a split takes on the doubt of the whole. A correction could then end as unknown with no node at fault.
 
-**State,** `rangestate.State.Fences`, in snapshots and copied by `split`:
-
-| field | meaning |
-|---|---|
-| `Any`, `Removal` | The two fences. |
-| `Closed`, `RemovalClosed` | The latest entry that closed each, or zero while it is open. |
-| `Changed` | The latest entry that closed the range or raised `Any`. |
-| `Listing` | The directory's fence. |
-
-**Entries,** in `rangestate.State.Apply`:
-
-| entry | effect |
-|---|---|
-| Whatever raises `Erased.Deleted`: a delete, a drop, a longer retention. An accepted loss, and the step to version 7. | Closes both. |
-| A restore's step, and a change of ids. The model needs no such closing beside rule 5, but a restore's step shuts out today's writes too. | Closes `Any`. |
-| A command with `ShutsOut`, which the leader sets in place of the keys that it does not log | Closes `Any`. |
-| A saved write with `Familiar` or `Joined`, one that takes a turn, and one that is registered or vouched for with no `Listed` | Closes `Any`. |
-| A saved write with `Listed` | `Any = max(Any, Listed)` |
-| Action `Open{Number: era, Index}` | If `Index == Closed`, raises each closed fence to the era, and opens it. |
-| Action `FenceListing{Number: era}` | `Listing = max(Listing, era)` |
-| Action `RaiseEra`, in the first range | Nothing. Its stamp is the era. Each raise is a new entry, and is never answered from the retry table. |
-| A write with `Adds` | `Outdated` if `Since < Changed`. A gatherer's has no writer, and bypasses the retry table: its first copy may have had fewer series. |
-
-The leader judges the era, and sets `Since` to the index that it had applied then. So the log needs no era, and turns back an add that a closing has overtaken.
-
-**Messages,** in `wire/protocol`:
-
-| message | new |
-|---|---|
-| `GatherRequest` | `Era`, with points and no ticket |
-| `GatherReply` | `Era`, the newest that the gatherer knows. The fates are `Saved`, `Expired`, `Stale`, `Alone` and `Doubted`. **`Stale` and `Alone` promise that no attempt has saved the point or will.** All else is `Doubted`, as is what is still queued after 3.3 s. For entries, `Listed`. |
-| `WritePiece` | `Adds`: a gatherer's, or a sender's in doubt. `Era`: the least of its points. `Listed`: the greatest fence that its registrations met, and 1 for none. `Familiar`: one of them found another entry. |
-| `WriteResult` | `Back`: the positions of the series that were left out for rule 1 or 5. `Unregistered` may now come with OK. `Era`: with the code `Stale`, the least that would pass, and otherwise the range's fence. `Listed`, for saved entries. The code `Differs`, for a sender's add. |
-| `EraseRequest` | `RaiseEra`, and `FenceListing` |
-
-A closed range sends the series that it cannot spare `Back`, so a first range that is down stops no write. A leader with a hole answers `Unavailable`, or hundreds of senders would come to it.
-
-## The order of building
-
-Steps 1 to 3 change nothing that a user sees, and each can land alone. Steps 4 and 5 can be written beside them, once the messages are there.
-
-1. **Fences.** `rangestate/fences.go`, with calls from `apply.go`, `erase.go` and `turns.go`. `replica/fences.go` hands out a raise as `jobs.go` does a payment, one at a time, and proposes `Open`. `shutout.go` sets `ShutsOut`.
-   Only ranges of points need opening. `admin/delete.go` raises the era and fences the directory before `spansOf`, in `deleteRequest`, which prepared deletes use too. If the first range is not at version 7 there is no era yet, and it skips both.
-2. **Registration.** `replica/write.go` answers saved entries with `Listed`. `write/register.go` keeps the greatest, and whether any entry was familiar under ids that join feeders. `write/piece.go` sends both. `gather/roll.go` passes `Listed` on.
-3. **Adds at the leader.** `store/compare.go` returns the positions that differ, and the index that it compared at. Keep each series' newest time across flushes, or every add scans files. `node/write.go` leaves those and the unlisted ones out.
-   `replica/adds.go` then leaves out the series of rule 5, judges the era, and places the piece with that index as `Seen`, no `BeganBy` and no `Unlisted`. In `ordering/trail.go` an add's step is one that nobody gives way to.
-   `ordering/deletes.go` remembers every closing with its keys, its kind and the era that opened it. Every seat keeps that list, and both halves of a split, or each change of leader would cost rule 6's unknown outcomes.
-   A sender's add keeps its own writer and `Since`, takes the lesser `Seen`, and is judged only by `Removal`, for its absent points. It is compared again each time, and waits while that fence is closed.
-4. **The relay.** `gather/relay.go` has the queue, `flight.go` the pieces and `enrolment.go` the entries. A point is in doubt from when any attempt with it is open or ends unheard, until one saves it.
-   Of two values for a key, a flight takes one, and the other goes back. After `Stale`, the points of earlier eras go back, and the rest fly again. It hedges a piece only after 0.5 s, and once half of its fellows are answered. An offer is worked on for 10 s.
-5. **The sender.** `gather/offer.go` replaces `scatter.go` at version 7. A share fixes its era when it is first offered. It is in doubt once a call with it ends unheard, or is repeated by another courier. `Stale` without doubt is offered again, with the reply's era.
-   What is left goes in two direct writes, the points in doubt as adds. That flag stays when a point with no feeder is refiled. `Differs` or `Stale` there is `ErrUnknown`, and so is any failure after a doubt.
-   Without couriers, each gatherer is first asked for a permit, which proves nothing: the draft saved 0 to 5 batches a second on ten saturated nodes without one, and 26 to 37 with. The window narrows only when a write times out in over an eighth of its spans.
-   Attributes, exchanges, restores and writes with provisos never travel as adds.
-6. **The simulator.** Plant each name above as a bug, with a story from its counterexample: `check-relay.sh NAME` prints that. Count adds saved, stale, sent back and in doubt, and require each in the seeds.
-7. **The old path** moves to a package of its own, which serves until `upgrade finish`.
-
-## Mends that need no relay
-
-[Writes wait for a plan that has the new ranges](bugs/writes-pass-before-the-plan-has-the-ranges.md), and [crews are full](bugs/crews-short-of-couriers.md). Three others were proposed, and are left out until the relay can show their worth.
-`experiments/gathering/mends.patch` has the first two. Cells are failed tries in three seeds of `experiments/gathering/fleet`.
-
-| | 120 servers, all meters new | 300, of which seven die |
+| the plan | what was built | why |
 |---|---|---|
-| Today | 14,911; 15,819; 15,579 | 136; 0; 2,263 |
-| Late hedges, and parcels with no Hellos | 15,029; 15,676; 14,303 | 927; 0; 2,080 |
-| A span begins where the directory ends | 14,911; 15,290; 15,635 | 1,290; 0; 2,254 |
+| All that is left at 3.3 s is in doubt, and is worked on for 10 s. | What no attempt can have saved is withdrawn. Only the listing goes on, and its meters are remembered. | A range that was down for 4 s would have left its corrections unknown. A repeat needs one flight either way, and nothing is logged twice. |
+| The points of a silent range return to the queue. | They wait outside it, until its earlier piece ends. | They would be merged and sorted again at each beat, just when cores are short. |
+| A leader's refusal sends points back at once. | They wait up to 0.5 s for the piece's other attempts. | A hedge that was still out would put them in doubt. |
+| A stale piece's newer points fly again. | And the span then refuses older offers at once. | Each old offer would cost all others a beat. |
+| | An offer of entries is answered after 1 s if half are saved. A few meters wait for 2 s at most. | One stuck entry held up another write's meter, in a story of the old path. |
 
-The third would choose couriers by members and not by live nodes. No node has a count of members, and a trial with a lower threshold showed no gain.
+**What others found.** A model that had profiled the old path saw that vouchers are never empty in a real fleet, so that each point paid for a lock and two look-ups. A flight now searches for each voucher while they are few.
+A fault run on processes found a flight that kept its points for 3.3 s, since other seats named a leader that it did not reach. The leader must now answer a Hello. A simulator's seed had shown the same earlier, and I let it go when a new build passed it.
+
+## What each change gains
+
+These are failed tries in `experiments/gathering/fleet`, whose [README](../experiments/gathering/README.md) has the commands. Any change draws all the dice anew, so a row says little about one seed.
+
+**At the edge.** 120 servers with all meters new and 16% of a core to spare, for 15 s. A seed there either keeps up or has over 900 failed tries.
+
+| 12 seeds | that fall behind | failed tries | kept |
+|---|---|---|---|
+| As built | 6 | 10,002 | |
+| With no skipped beat | 8 | 14,491 | Yes |
+| With Hellos for parcels | 7 | 10,588 | No Hellos: no clear gain, but fewer calls in trouble |
+| With hedges as early as a client's | 6 | 9,869 | Late ones: likewise |
+| With no limit on a silent range's pieces | 6 | 10,152 | The limit: likewise |
+| With a span across the directory's end | 6 | 10,644 | The cut. With 20% to spare, one seed in eight had 1,405 without it, and none had any with it. |
+| With couriers' answers kept for 0.6 s | 5 | 9,021 | No |
+| And gatherers' too, the longer the later | 6 | 11,143 | No |
+| With no early answer for entries, and the cut | 5 | 8,038 | The early answer, which a story needs |
+
+So only the skipped beat shows here. In the seed that I read, the largest span's gatherer needed more than the 16%. Half of a gatherer's frames in a cold start are empty ones, since each parcel has its own. One for each link was not tried.
+
+**Seven deaths** among 1,000 servers with eight ranges each. The dead gatherer's successor sent four flights in its first second, while it dialled 78 leaders, and then stayed behind.
+
+| killed at second 7; seeds 2, 4 and 5 | failed tries |
+|---|---|
+| A flight at every beat, in runs a second shorter | 1,116; 21; 110 |
+| The next leaves once the last is half answered | 11; 5; 1 |
+| **The next skips a beat until then** | 6; 1; 0 |
+
+Among 200 servers, two seeds in 40 still take over five seconds to catch up, so that stays a known bug. In one the successor dies too. Its senders then went to the ranges, and stopped other spans' writes. They now go to a third gatherer, which spares those but fails as many tries: 726, against 584.
+In the other the successor is a slow machine, and dialling uses up what it has to spare. `standby.patch` has each gatherer keep its successor warm. That took the seed from 662 failed tries to 182, and the mean of the others from 8 to 4, in 30 and 38 seeds.
+It is not applied, since it gives every leader another link for each range, and has not run on processes.
+
+**The end of a cold start.** On [120 servers](relay-on-120-servers.md) the first build gave up nothing, but had a backlog until second 53 with most cores idle. Their logs and the model gave four causes.
+
+| cause | mend | failed tries in three modelled seeds |
+|---|---|---|
+| | None | 4,453; 4,612; 5,795 |
+| A client's first offer had no era. | The plan has one. | 4,722; 4,553; 6,220 |
+| Writes that had waited for the cutting began with no time left, and their failures narrowed every window to two. | They begin only with 2.4 s left. | 3,104; 3,508; 5,701 |
+| | And one that had no time narrows nothing, and a window opens twice as fast. | 3,156; 3,369; 5,468 |
+| | Not kept: a window that is only halved | 3,271; 3,826; 5,549 |
+| | Not kept: one that begins at four | 3,626; 3,254; 7,146 |
+| Status counted 9 ranges for 12 s while there were 540, since moves kept the seams open. | A count that has more than doubled is believed. | Not modelled |
+| A write that had waited 1.9 s at the HTTP door had too short a timeout to be gathered, and went to every range. | It is gathered. | Not modelled so. A backlog with short timeouts saved nothing for 10 s, as the servers did. |
+
+The last cause was found by reading, and the logs show only a few such writes. Each row adds to those above it. About 1,500 of the failed tries are those of the wait itself.
+
+## Results
+
+The runs are under way.
 
 ## Costs
 
-- Bulk scattered corrections go directly.
-- A scattered write may end as unknown if a node that carried it failed, and one of its points is then found corrected, or may have been removed. That includes a delete of other meters in its range, if the leader has restarted since or has had to forget it.
-- A delete by meter needs the first range.
-- Each closing costs an entry in the first range and one in its own, and turns back the adds that are proposed behind it. Moved meters and lines with no feeder make closings common, so measure with both.
+- Bulk scattered corrections go directly. So does the first write on each feeder of an undeclared id that several have.
+- A scattered write [may end as unknown](points-in-doubt.md) if a node that carried it failed, and one of its points is then found corrected or deleted.
+- Each closing costs an entry in the first range and one in its own.
+- While ranges are being presplit, status may count a few twice.
