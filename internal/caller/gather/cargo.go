@@ -1,201 +1,141 @@
 package gather
 
 import (
-	"cmp"
+	"bytes"
+	"iter"
 	"math"
 	"slices"
 	"sync"
-	"time"
 
 	"meterline/internal/caller/write"
-	"meterline/internal/cluster/receipts"
+	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/batch"
-	"meterline/internal/points/keys"
-	"meterline/internal/wire/protocol"
 )
 
-// These are the fates of points that have none yet. A barred one is not to be offered again.
-const (
-	pending protocol.Fate = math.MaxUint8 - iota
-	barred
-	// byReceipt is that of a recalled point, which each member reads for itself.
-	byReceipt
-)
-
-// cargo is the points of a wave's members in one order, and what has become of each.
+// cargo is the points of a flight in one order. Equal ones share a place.
 type cargo struct {
-	merged  *batch.Builder
-	tickets receipts.Tickets
-	// places has where each member's points are among the merged ones. Few waves need them.
-	places []int32
-	// clashes are the ascending places at which the value of a member with a spare ticket has given way.
-	clashes []int32
-	// aside, unless nil, marks the points that are to come again while the rest of their range's go on. They are of so many delayed members.
-	aside   []bool
-	delayed int
-	fates   []protocol.Fate
-	// receipts has those of each recalled point's range.
-	receipts [][]receipts.Page
-	saved    int
-	horizon  int64
-	// news means that some points have had their fates since members were last answered. The next are at answerAt.
-	news     bool
-	answerAt time.Duration
+	merged batch.Builder
+	// places has one more than merged, which ends the last one's refs.
+	places []place
+	// refs ascend by place. One whose point has left the flight has no load. aboard counts the others.
+	refs   []ref
+	aboard int
 }
 
-// member is one offer.
-type member struct {
-	ticket receipts.Ticket
-	early  bool
-	points batch.Batch
-	answer func(*protocol.GatherReply)
-	// Its points were added to the merged ones from this position on.
-	from    int
-	delayed bool
-	reply   protocol.GatherReply
+// place is what a flight knows of one merged point.
+type place struct {
+	// era is the least of those in which it was offered.
+	era      whereabouts.Stamp
+	firstRef int32
+	// open counts its attempts that have not ended. unheard means that one which has may have saved it.
+	open    uint16
+	unheard bool
+	// vouched means that an attempt has said that its meter is listed.
+	vouched bool
 }
 
-var cargoBuilders = sync.Pool{New: func() any { return new(batch.Builder) }}
+var cargoes = sync.Pool{New: func() any { return new(cargo) }}
 
-func (m *member) returns() bool {
-	return slices.ContainsFunc(m.reply.Unsaved, func(s protocol.Stretch) bool { return s.Fate == protocol.Again })
-}
-
-func (c *cargo) load(members []*member) {
-	slices.SortFunc(members, func(a, b *member) int { return cmp.Compare(a.ticket.Number, b.ticket.Number) })
-	c.merged = cargoBuilders.Get().(*batch.Builder)
-	for _, m := range members {
-		c.tickets.Add(m.ticket)
-		m.from = c.merged.Len()
-		c.merged.AddBatch(m.points)
-	}
-	added := c.merged.Len()
-	if c.merged.Sort(); c.merged.Len() < added {
-		c.findClashes(members)
-	}
-	c.fates, c.horizon = slices.Repeat([]protocol.Fate{pending}, c.merged.Len()), keys.MinTime
-}
-
-func (c *cargo) findClashes(members []*member) {
-	c.places = c.merged.Places()
-	var own batch.Builder
-	for _, m := range members {
-		if own.Reset(); m.early {
-			own.AddBatch(m.points)
-		}
-		for i := range own.Len() {
-			_, _, value := own.Point(i)
-			if _, _, kept := c.merged.Point(int(c.places[m.from+i])); math.Float64bits(kept) != math.Float64bits(value) {
-				c.clashes = append(c.clashes, c.places[m.from+i])
+// stow merges the points of some loads. Of two values for a key it takes one, and returns the points that have the other.
+func stow(boarded []ref) (c *cargo, rivals []ref) {
+	c = cargoes.Get().(*cargo)
+	addPoints(&c.merged, boarded)
+	c.merged.Sort()
+	indexes, count := c.merged.Places(), c.merged.Len()
+	c.places = slices.Grow(c.places, count+1)[:count+1]
+	clear(c.places)
+	if count < len(boarded) {
+		var offered batch.Builder
+		addPoints(&offered, boarded)
+		for i, at := range indexes {
+			_, _, value := offered.Point(i)
+			if _, _, kept := c.merged.Point(int(at)); math.Float64bits(value) != math.Float64bits(kept) {
+				rivals, boarded[i].load = append(rivals, boarded[i]), nil
 			}
 		}
 	}
-	slices.Sort(c.clashes)
+	// This is a counting sort, which fills each place's refs from their end.
+	for _, at := range indexes {
+		c.places[at].firstRef++
+		c.places[at].era = math.MaxUint64
+	}
+	for i := 1; i <= count; i++ {
+		c.places[i].firstRef += c.places[i-1].firstRef
+	}
+	c.refs, c.aboard = slices.Grow(c.refs, len(boarded))[:len(boarded)], len(boarded)-len(rivals)
+	for i, at := range slices.Backward(indexes) {
+		place := &c.places[at]
+		place.firstRef--
+		if c.refs[place.firstRef] = boarded[i]; boarded[i].load != nil {
+			place.era = min(place.era, boarded[i].era)
+		}
+	}
+	return c, rivals
 }
 
-func (c *cargo) hasClash(p *write.Piece) bool {
-	from, _ := slices.BinarySearch(c.clashes, int32(p.From))
-	to, _ := slices.BinarySearch(c.clashes, int32(p.To))
-	return slices.ContainsFunc(c.clashes[from:to], func(i int32) bool { return c.owns(p, int(i)) })
+// addPoints takes refs that ascend, load by load.
+func addPoints(to *batch.Builder, refs []ref) {
+	for len(refs) > 0 {
+		l := refs[0].load
+		if all := len(l.points); all <= len(refs) && refs[all-1].load == l {
+			to.AddBatch(l.batch)
+			refs = refs[all:]
+			continue
+		}
+		first := 0
+		for reader := l.batch.Reader(); len(refs) > 0 && refs[0].load == l && reader.Next(); {
+			times, values := reader.Points()
+			for ; len(refs) > 0 && refs[0].load == l && int(refs[0].position) < first+len(times); refs = refs[1:] {
+				at := int(refs[0].position) - first
+				to.Add(reader.Series(), times[at], values[at])
+			}
+			first += len(times)
+		}
+	}
 }
 
-func (c *cargo) unload() {
+// recycle is for when no point is aboard.
+func (c *cargo) recycle() {
 	c.merged.Reset()
-	cargoBuilders.Put(c.merged)
-	*c = cargo{}
+	c.places, c.refs = c.places[:0], c.refs[:0]
+	cargoes.Put(c)
 }
 
-// owns reports whether a point within a piece's bounds is one that it stands for.
-func (c *cargo) owns(p *write.Piece, i int) bool { return c.aside == nil || c.aside[i] == p.SetAside }
-
-func (c *cargo) markSaved(p *write.Piece, horizon *int64) {
-	if c.news = true; horizon == nil && p.Offers == nil {
-		clear(c.fates[p.From:p.To])
-		c.saved += p.To - p.From
-		return
-	}
-	for i := p.From; i < p.To; i++ {
-		switch _, at, _ := c.merged.Point(i); {
-		case !c.owns(p, i):
-		case horizon != nil && at < *horizon:
-			c.fates[i], c.horizon = protocol.Expired, max(c.horizon, *horizon)
-		default:
-			c.fates[i], c.saved = protocol.Saved, c.saved+1
+// leave takes the points at a place off the flight, if which is nil or says so. Each then knows whether it is in doubt.
+func (c *cargo) leave(i int, which func(ref) bool, then func(ref)) {
+	place := &c.places[i]
+	for at := place.firstRef; at < c.places[i+1].firstRef; at++ {
+		if p := c.refs[at]; p.load != nil && (which == nil || which(p)) {
+			c.refs[at].load, c.aboard = nil, c.aboard-1
+			if place.open > 0 || place.unheard {
+				p.progress().doubted = true
+			}
+			then(p)
 		}
 	}
 }
 
-func (c *cargo) markUnsaved(p *write.Piece, fate protocol.Fate) {
-	for i := p.From; i < p.To; i++ {
-		switch {
-		case !c.owns(p, i):
-		case fate == protocol.Again:
-			c.markAgain(i)
-		default:
-			c.fates[i] = fate
-		}
-	}
-	c.news = true
+func (c *cargo) timeOf(i int) int64 {
+	_, time, _ := c.merged.Point(i)
+	return time
 }
 
-func (c *cargo) markAgain(i int) {
-	if c.news = true; c.fates[i] == barred || c.fates[i] == protocol.Alone {
-		c.fates[i] = protocol.Alone
-	} else {
-		c.fates[i] = protocol.Again
-	}
+// isAboard reports whether any point at a place is.
+func (c *cargo) isAboard(i int) bool {
+	return slices.ContainsFunc(c.refs[c.places[i].firstRef:c.places[i+1].firstRef], func(p ref) bool { return p.load != nil })
 }
 
-// Bar keeps points from being offered again.
-func (c *cargo) Bar(from, to int) {
-	for i := from; i < to; i++ {
-		switch c.fates[i] {
-		case pending:
-			c.fates[i] = barred
-		case protocol.Again:
-			c.fates[i] = protocol.Alone
-		default:
+// series yields the places of a piece, each with the position of its series.
+func (c *cargo) series(p *write.Piece) iter.Seq2[int, uint32] {
+	return func(yield func(int, uint32) bool) {
+		var last []byte
+		for i, position := p.From, -1; i < p.To; i++ {
+			if series, _, _ := c.merged.Point(i); !bytes.Equal(series, last) {
+				last, position = series, position+1
+			}
+			if !yield(i, uint32(position)) {
+				return
+			}
 		}
 	}
-}
-
-// returnAllBut has a piece's points come again, but for those of the series that are being registered.
-func (c *cargo) returnAllBut(p *write.Piece) {
-	for i, named := range c.ofSeries(p, p.Unregistered) {
-		if i += p.From; !named && c.owns(p, i) && c.fates[i] == pending {
-			c.fates[i], c.news = protocol.Again, true
-		}
-	}
-}
-
-// placesOf returns the ascending indexes of a member's points.
-func (c *cargo) placesOf(m *member) []int32 {
-	if c.places == nil {
-		c.places = c.merged.Places()
-	}
-	return c.places[m.from:][:m.points.Len()]
-}
-
-// judge reports whether all of a member's points have their fates, and if so lists those that are not saved.
-func (c *cargo) judge(m *member) bool {
-	if c.saved == c.merged.Len() {
-		return true
-	}
-	for position, place := range c.placesOf(m) {
-		fate := c.fates[place]
-		if fate == byReceipt {
-			fate = c.fateByReceipt(m, int(place))
-		}
-		switch i, last := uint32(position), len(m.reply.Unsaved)-1; {
-		case fate == protocol.Saved:
-		case fate >= barred:
-			m.reply.Unsaved = nil
-			return false
-		case last >= 0 && m.reply.Unsaved[last].To == i && m.reply.Unsaved[last].Fate == fate:
-			m.reply.Unsaved[last].To++
-		default:
-			m.reply.Unsaved = append(m.reply.Unsaved, protocol.Stretch{From: i, To: i + 1, Fate: fate})
-		}
-	}
-	return true
 }

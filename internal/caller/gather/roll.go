@@ -6,102 +6,119 @@ import (
 
 	"meterline/internal/base/flow"
 	"meterline/internal/caller/write"
-	"meterline/internal/cluster"
-	"meterline/internal/points/batch"
+	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/declared"
 	"meterline/internal/wire/protocol"
 )
 
-// The directory is in the order of meters, so a wave's new meters are scattered over all its ranges. In a large cluster the wave therefore offers
-// their entries to the gatherers of the directory's spans, as a write offers its points. An entry may be saved late or twice, and so needs no ticket.
-//
-// A wave of entries takes the first two steps of a registration. It calls an entry Saved only if its meter has no other that matters.
+// A flight of directory entries takes the first two steps of a registration. It calls an entry Saved only if its meter has no other that matters.
+// An entry may be saved late or twice, and so is never in doubt.
 
-// roll is what a wave of entries has besides.
+// roll is what such a flight has besides.
 type roll struct {
-	// notify and ids are the most that any member has asked for. Gatherer.mu guards them until the wave has left.
+	// notify and ids are the most that any of its offers has asked for.
 	notify bool
 	ids    declared.IDs
-	// familiar are the indexes of the saved entries that are to be looked up, at lookAt or when the last is saved.
+	// fence is the greatest that its entries have met.
+	fence whereabouts.Stamp
+	// familiar are the places of the saved entries that are to be looked up, at lookAt or when the last is saved.
 	familiar []int
 	lookAt   time.Duration
 	checks   []rollCheck
 }
 
-// rollCheck is a look-up, with the indexes of its entries.
+// rollCheck is a look-up, with the places of its entries.
 type rollCheck struct {
 	*write.LookUp
-	all []int
+	places []int
 }
 
-// rollFor returns the wave that some entries are to join. It needs mu.
-func (g *Gatherer) rollFor(now time.Duration, at *gathering, request *protocol.GatherRequest) *Wave {
-	w := at.enrolling
-	if w == nil || w.closed {
-		w = g.newWave(at, boarding{departure: departure{leaveAt: g.departureOf(now, at)}, tempo: at.tempo, roll: &roll{ids: request.IDs}})
-		at.enrolling = w
+func newRoll(boarded []ref) *roll {
+	r := &roll{ids: boarded[0].ids}
+	for _, p := range boarded {
+		r.notify, r.ids = r.notify || p.notify, write.JoinsMore(r.ids, p.ids)
 	}
-	w.roll.notify, w.roll.ids = w.roll.notify || request.Notify, write.JoinsMore(w.roll.ids, request.IDs)
-	if at.traffic.add(now, at.beat, batch.Batch(request.Batch).Len()) < manyPieces { // so few would meet no others in their ranges
-		w.leaveBy(now)
-	}
-	return w
+	return r
 }
 
-func (w *Wave) noteListed(p *write.Piece, _ *cluster.Route, result *protocol.WriteResult) {
-	if w.markSaved(p, nil); len(w.roll.familiar) == 0 {
-		w.roll.lookAt = w.Now + flow.Late
+// noteListed needs relay.mu.
+func (f *flight) noteListed(p *write.Piece, result *protocol.WriteResult) {
+	r, roll := f.relay, f.roll
+	fence, isOpen := result.Listed.Get()
+	if !isOpen { // a delete by meter is raising it. To vouch without it would close the meter's range.
+		f.unloadAll(p, r.turnBack)
+		return
 	}
-	for _, i := range write.FamiliarIn(p, result) {
-		if w.fates[i] == protocol.Saved {
-			w.fates[i], w.saved, w.roll.familiar = pending, w.saved-1, append(w.roll.familiar, i)
+	r.gatherer.sender.learnEra(fence.Era)
+	if roll.fence = max(roll.fence, fence.Era); len(roll.familiar) == 0 {
+		roll.lookAt = f.Now + flow.Late
+	}
+	var familiar []int
+	if roll.notify || roll.ids != declared.IDsPerFeeder {
+		familiar = write.FamiliarIn(p, result)
+		slices.Sort(familiar)
+	}
+	for i := p.From; i < p.To; i++ {
+		if _, found := slices.BinarySearch(familiar, i); found {
+			roll.familiar = append(roll.familiar, i)
+		} else {
+			f.leave(i, nil, f.settleAsListed)
 		}
 	}
 }
 
-// lookUp reports whether each entry that has been saved has its fate.
-func (w *Wave) lookUp() (idle bool) {
-	roll := w.roll
+func (f *flight) settleAsListed(p ref) {
+	p.listed = max(p.listed, f.roll.fence)
+	f.relay.settle(p, protocol.Saved)
+}
+
+// lookUp returns the checks that have ended.
+func (f *flight) lookUp() (ended []rollCheck) {
+	roll := f.roll
 	if roll == nil {
-		return true
+		return nil
 	}
-	if len(roll.familiar) > 0 && (w.rounds.Complete() || w.Due(roll.lookAt)) {
+	if len(roll.familiar) > 0 && (f.rounds.Complete() || f.Due(roll.lookAt)) {
 		slices.Sort(roll.familiar)
 		var entries []string
 		for _, i := range roll.familiar {
-			entries = append(entries, w.merged.Key(i).Series)
+			entries = append(entries, f.merged.Key(i).Series)
 		}
-		l := write.NewSharingLookUp(&w.Env, entries, roll.ids, roll.notify)
+		// Any other entry matters, even where ids are undeclared: a line with no feeder may have been filed under it.
+		l := write.NewSharingLookUp(&f.Env, entries, declared.IDsUnique, roll.notify)
 		roll.checks, roll.familiar = append(roll.checks, rollCheck{l, roll.familiar}), nil
 	}
 	roll.checks = slices.DeleteFunc(roll.checks, func(c rollCheck) bool {
-		if !c.Step(&w.Env) {
+		if !c.Step(&f.Env) {
 			return false
 		}
 		c.Close()
-		for _, i := range c.all {
-			if c.IsAlone(w.merged.Key(i).Series) {
-				w.fates[i], w.saved = protocol.Saved, w.saved+1
-			} else {
-				w.fates[i] = protocol.Alone
-			}
-		}
-		w.news = true
+		ended = append(ended, c)
 		return true
 	})
-	return len(roll.checks) == 0 && len(roll.familiar) == 0
+	return ended
 }
 
-func (w *Wave) closeRoll(fate protocol.Fate) {
-	if w.roll == nil {
+// takeLookUps needs relay.mu.
+func (f *flight) takeLookUps(ended []rollCheck) {
+	for _, c := range ended {
+		for _, i := range c.places {
+			if c.IsAlone(f.merged.Key(i).Series) {
+				f.leave(i, nil, f.settleAsListed)
+			} else if c.HasFailed() { // most likely for load, to which hundreds of senders would add
+				f.leave(i, nil, f.relay.turnBack)
+			} else {
+				f.leave(i, nil, func(p ref) { f.relay.settle(p, protocol.Alone) })
+			}
+		}
+	}
+}
+
+func (r *roll) close() {
+	if r == nil {
 		return
 	}
-	for _, c := range w.roll.checks {
+	for _, c := range r.checks {
 		c.Close()
-	}
-	for i := range w.fates {
-		if w.fates[i] == pending {
-			w.fates[i] = fate
-		}
 	}
 }

@@ -43,6 +43,8 @@ type client struct {
 	// answer is that of its last query.
 	answer []reading
 	busy   bool
+	// contested says that its last write was left in doubt, and had a point that was corrected or deleted.
+	contested bool
 	// active is set while it works. naps counts its pauses, so that a pause can be cut short.
 	active bool
 	naps   int
@@ -353,6 +355,7 @@ func (c *client) write(points []point, then func(error)) {
 				w.failf("a gathered write has no outcome: %v", err)
 			}
 		}
+		c.contested = leftInDoubt(err) && w.checkDoubt(attempt, err)
 		then(err)
 	})
 }

@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"meterline/internal/caller/gather"
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/route/routetest"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -15,11 +17,11 @@ import (
 
 var listingBugs = []plantedBug{
 	{
-		name: "keep no registration for a repeat", file: "caller/gather/wave.go", old: "len(listed.Positions) > 0 {",
+		name: "keep no registration for a repeat", file: "caller/gather/tickets/wave.go", old: "len(listed.Positions) > 0 {",
 		new: "!BUG && len(listed.Positions) > 0 {", story: "TestARepeatRegistersNoMeterAgain",
 	},
 	{
-		name: "vouch for an offer that is older than its meter's entry", file: "caller/gather/listings.go", old: "made.date < date",
+		name: "vouch for an offer that is older than its meter's entry", file: "caller/gather/tickets/listings.go", old: "made.date < date",
 		new: "(BUG || made.date < date)", story: "TestAnAbandonedOfferCrossesNoDeleteByAnothersRegistration",
 	},
 	{
@@ -36,37 +38,31 @@ var listingBugs = []plantedBug{
 	},
 }
 
-// hasty returns a client that gives each write up at its second call with points, as one does whose time runs out before a sequel.
-func (w *world) hasty() *client {
-	c := w.newClient()
-	c.giveUpAt(2, func(*exchange) {}, w.call)
-	return c
-}
-
 // registerInVain has the first write of some meters given up once they are registered.
 func (w *world) registerInVain(points []point) {
-	if w.write(w.hasty(), points) == nil {
-		w.failf("the story is stuck before a registered write is given up")
-	}
+	w.giveUpRegistered(points)
 	w.runFor(4 * time.Second) // until no older ticket is in hand
 }
 
-// tellGatheredAndCarried tells a story in a small cluster, and in a large one.
-func tellGatheredAndCarried(t *testing.T, story func(*world)) {
-	t.Helper()
-	t.Parallel()
-	for name, begin := range map[string]func(*world){"gathered": (*world).beginGathering, "carried": func(w *world) { w.beginCarrying(1) }} {
-		t.Run(name, func(t *testing.T) {
-			script(t, func(w *world) {
-				begin(w)
-				story(w)
-			})
-		})
+// giveUpRegistered is that with no wait. With tickets the write ends before its sequel. A relay needs none, so its pieces are lost once it vouches.
+func (w *world) giveUpRegistered(points []point) {
+	c, usual := w.newClient(), w.weather.intercept
+	c.giveUpAt(2, func(*exchange) {}, w.call)
+	w.weather.intercept = func(to *machine, x *exchange) bool {
+		vouches := x.method == protocol.MethodWrite && !routetest.Decode[protocol.WriteRequest](x.request).Pieces[0].Vouched.IsZero()
+		return vouches && !w.usesTickets() || usual != nil && usual(to, x)
 	}
+	if w.write(c, points) == nil {
+		w.failf("the story is stuck before a registered write is given up")
+	}
+	if !w.usesTickets() {
+		w.runFor(gather.WaveLife)
+	}
+	w.weather.intercept = usual
 }
 
 func TestARepeatRegistersNoMeterAgain(t *testing.T) {
-	tellGatheredAndCarried(t, func(w *world) {
+	bothPaths.gatheredAndCarried(t, func(w *world) {
 		points := w.readingOf("1", "77")
 		w.registerInVain(points)
 		w.weather.intercept = func(_ *machine, x *exchange) bool {
@@ -88,13 +84,11 @@ func (w *world) deleteMeter(meter string) {
 
 // The delete finds no entry, and so never comes to the meter's range.
 func TestAnAbandonedOfferCrossesNoDeleteByAnothersRegistration(t *testing.T) {
-	tellGathered(t, func(w *world) {
+	bothPaths.gathered(t, func(w *world) {
 		w.hireAdmin()
 		held := w.abandonOffer(w.readingOf("1", "77"))
 		w.deleteMeter("77")
-		if w.write(w.hasty(), slices.Concat(w.readingOf("1", "76"), w.readingOf("1", "77"))) == nil {
-			w.failf("the story is stuck before a registered write is given up")
-		}
+		w.giveUpRegistered(slices.Concat(w.readingOf("1", "76"), w.readingOf("1", "77")))
 		w.deliverLate(held)
 		w.runFor(time.Second)
 		w.readOften()
@@ -102,7 +96,7 @@ func TestAnAbandonedOfferCrossesNoDeleteByAnothersRegistration(t *testing.T) {
 }
 
 func TestAnAbandonedFirstWriteCrossesNoDeleteByARepeatsPoints(t *testing.T) {
-	tellShaped(t, rememberAll, func(w *world) {
+	bothPaths.tell(t, rememberAll, func(w *world) {
 		w.holdDice(true)
 		w.hireAdmin()
 		w.complain(w.write(w.clients[0], w.spread()))
@@ -130,7 +124,7 @@ func (w *world) requireCall(points []point, what string, is func(*exchange) bool
 }
 
 func TestAKeptRegistrationGivesNoTurn(t *testing.T) {
-	tellGatheredAndCarried(t, func(w *world) {
+	bothPaths.gatheredAndCarried(t, func(w *world) {
 		points := w.readingOf("1", "77")
 		w.registerInVain(points)
 		w.complain(w.write(w.newClient(), w.readingOf("", "77")))
@@ -141,7 +135,7 @@ func TestAKeptRegistrationGivesNoTurn(t *testing.T) {
 
 // Under the old rule, its other feeders were not looked up.
 func TestAKeptRegistrationLapsesWithTheRuleOfIDs(t *testing.T) {
-	tellGathered(t, func(w *world) {
+	bothPaths.gathered(t, func(w *world) {
 		j, points := &joiners{w: w, clients: w.clients}, w.readingOf("1", "77")
 		j.declare(1, declared.IDsPerFeeder)
 		w.registerInVain(points)
@@ -152,7 +146,7 @@ func TestAKeptRegistrationLapsesWithTheRuleOfIDs(t *testing.T) {
 
 // The lost entry may be the one that the gatherer remembers, and mending lists only the meters that have points.
 func TestAKeptRegistrationLapsesWithALossInTheDirectory(t *testing.T) {
-	tellGatheredAndCarried(t, func(w *world) {
+	bothPaths.gatheredAndCarried(t, func(w *world) {
 		points := w.readingOf("1", "77")
 		w.registerInVain(points)
 		for _, m := range w.machines {
@@ -166,21 +160,30 @@ func TestAKeptRegistrationLapsesWithALossInTheDirectory(t *testing.T) {
 
 // No try gets as far as a sequel, and machines fail meanwhile. Each batch must still be saved, and its meters found by their ids.
 func TestAColdStartEndsThoughNoWriteHasTimeForASequel(t *testing.T) {
-	tellGatheredAndCarried(t, func(w *world) {
+	bothPaths.gatheredAndCarried(t, func(w *world) {
 		const batches, size = 6, 5
 		var meters []string
 		unsaved := batches
 		var collect func(points []point)
 		collect = func(points []point) {
 			c := w.newClient()
-			offered := map[keys.Span]bool{}
+			// With no ticket to ask for, only an offer can find that a gatherer is ruled out. The next is then no sequel.
+			spot := func(item protocol.ParcelItem) string {
+				if w.usesTickets() {
+					item.To = ""
+				}
+				return fmt.Sprint(item.Request.Span, item.To)
+			}
+			offered := map[string]bool{}
 			c.detains = func(call *route.Call) bool {
-				items := slices.DeleteFunc(itemsOf(call.Method, call.Request), func(item protocol.ParcelItem) bool { return item.Request.Ticket.Gatherer == 0 })
-				if call.Method == protocol.MethodWrite || slices.ContainsFunc(items, func(item protocol.ParcelItem) bool { return offered[item.Request.Span] }) {
+				items := slices.DeleteFunc(itemsOf(call.Method, call.Request), func(item protocol.ParcelItem) bool { return !offersPoints(&item.Request) })
+				// Each of the simulator's tries has new values, which a relay leaves to their sender if it has saved the last. That must need no registration.
+				direct := call.Method == protocol.MethodWrite && (w.usesTickets() || routetest.Decode[protocol.WriteRequest](call.Request).Pieces[0].Range != pointsRange)
+				if direct || slices.ContainsFunc(items, func(item protocol.ParcelItem) bool { return offered[spot(item)] }) {
 					return true
 				}
 				for _, item := range items {
-					offered[item.Request.Span] = true
+					offered[spot(item)] = true
 				}
 				return false
 			}
@@ -223,7 +226,7 @@ func TestADistrictsManyNewMetersAreListedByGatherers(t *testing.T) {
 		"as a gatherer fails": func(w *world, gatherer *machine) { gatherer.stop(true); w.after(2*time.Second, gatherer.start) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			tellCarried(t, 2, func(w *world) {
+			bothPaths.carried(t, 2, func(w *world) {
 				w.complain(w.write(w.newClient(), w.readingOf("", "new0")))
 				points := slices.Repeat(w.readingOf("1", ""), 800)
 				for i := range points {

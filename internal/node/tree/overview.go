@@ -93,11 +93,12 @@ func (a *audit) watch(sum *Summary, now, settle time.Duration) int {
 
 // ranges returns how many there are. A dead machine's last summary stands for a while beside those of its ranges' new
 // leaders. So while the seams are open, a count above the census is believed only once it has held for a whole stretch.
+// That cannot double it. Only presplitting does, whose moves keep the seams open while writes wait for the count.
 func (a *audit) ranges(counted int, now, stretch time.Duration) int {
 	if a.least = min(a.least, counted); now-a.leastSince >= stretch {
 		a.least, a.lasting, a.leastSince = counted, a.least, now
 	}
-	if a.census == 0 {
+	if a.census == 0 || counted > 2*a.census {
 		return counted
 	}
 	return max(a.census, a.lasting)
@@ -132,6 +133,7 @@ func (a *audit) hidesOutage(totals *Totals, missing int, now, settle time.Durati
 // conclude is a summit's beat. Until it is sure that it is one, it only watches.
 func (t *Tree) conclude(sum *Summary, sure bool) {
 	settle := 2*t.beat() + time.Duration(sum.Totals.Relays)*reportLead/2
+	t.overlookUplinkChanges(&sum.Totals)
 	missing := t.audit.watch(sum, t.now, settle)
 	ranges := t.audit.ranges(sum.Totals.Ranges+missing, t.now, 2*downlinkBeats*t.beat()+settle)
 	hides := t.audit.hidesOutage(&sum.Totals, missing, t.now, settle)

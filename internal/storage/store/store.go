@@ -18,7 +18,8 @@ type Store struct {
 	edition      atomic.Uint64
 	filter       atomic.Pointer[meterFilter]
 	roster       atomic.Pointer[roster]
-	lookUps      atomic.Int64
+	pairLookUps  atomic.Int64
+	lookUps      lookUps
 	load         loadSampler
 	excerpts     excerpts
 	changes      changes
@@ -89,6 +90,7 @@ func (s *Store) publish(v *view) {
 	v.settleDeletions()
 	v.total()
 	v.joinHoles()
+	v.noteUnseen()
 	v.hold()
 	s.moveUses(s.view.Load(), v)
 	old := s.view.Swap(v)
