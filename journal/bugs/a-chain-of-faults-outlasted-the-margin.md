@@ -11,7 +11,7 @@ Keepers also name each series that begins or ends near an end of the window. If 
 
 | days that are measured in one window and differ in another | before | with chains | with moves too |
 |---|---|---|---|
-| Of 180,000, of random faulty registers (`-fall-seeds 750`) | 10 | 0 of those 10 | FULL |
+| Of 180,000, of random faulty registers (`-fall-seeds 750`) | 10 | None of those 10. The other districts were not run again. | Not run again |
 | Districts of 60 whose meters change feeder at every fault | Not run | At least 10 | 0 |
 
 | option | why not |
@@ -24,4 +24,4 @@ Keepers also name each series that begins or ends near an end of the window. If 
 
 **Tests.** `TestAChainOfFaultsIsExplainedInEveryWindow` was the known bug. `TestAFallAtAChangeOfFeederIsTheSameInEveryWindow` is the second row.
 
-COSTS
+**Cost.** A read of daily summaries for each increase with a register that falls, or a merged one that changes feeder within six days. Two bounds of `TestTheSearchOfSwitchedMetersTakesFewScans` were raised for that, from 30 scans to 36 and from 185 to 200. See [the times](../cost-of-settling-doubts.md).

@@ -15,4 +15,4 @@ No figure can be right here: two meters in series give the same readings. So bot
 
 **Test.** `TestARegistersCopyThatIsOffIsEstimatedOnBothFeeders`, with its sound twins.
 
-COSTS
+**Cost.** A namesake that begins or ends within the margins, or grows by just as much, is now read beside the register. That was not timed.

@@ -24,3 +24,5 @@ With unique ids, so was the part of a window that came before the new feeder's f
 **What is still marked though sound.** A register that is never used, on a feeder that got its id after a namesake had stopped for good. Those are the very readings of the bug. A new one beside a live namesake is marked until it has three days.
 
 **Tests.** `TestFalseZerosAreEstimatedOnAnUndeclaredIDsNewFeeder` was the known bug. `TestFalseZerosAreNeverMeasuredWhereverTheMeterMoves` passed 400 seeds. `TestZerosOnOneOfAnIDsFeedersAreMeasuredIfTheyAreKnownToBeTrue` holds the other side.
+
+**Cost.** A look-up for registers at zero, and summaries for those with other feeders. See [the times](../cost-of-settling-doubts.md).

@@ -15,7 +15,7 @@ It could not keep out a backup's values or a racing write's anyway.
 **Tried again, and kept.** The declaration is now refused, and names a reading. The look reads only the first and last time of each moved meter's series, then the daily counts of those that overlap, and then the points of the days that two feeders share.
 That also stops a wrong `unique` before two namesakes overwrite each other. A write that races with the command, or a backup from before, can still leave two values, which queries name as above.
 
-COSTS
+[The times](../cost-of-settling-doubts.md) have it with 30,000 moved meters.
 
 `TestUniqueIDsAreRefusedJustIfAReadingHasTwoValues` shows it. Three tests had declared unique ids over two values. One now also requires the refusal, and two first make the values equal. The simulator's admin makes no such look, so that its writers' clashes still reach the ranges.
 

@@ -129,7 +129,7 @@ func (r *run) twoValuesAmong(series []keys.Series) ([]TwoValues, error) {
 		for i := 0; wanted[d.Series] && i < len(d.Rows); i++ {
 			start, end := buckets.Around(d.Rows[i].Start)
 			day := settle.Reading{Meter: d.Meter, Channel: d.Channel, Time: start}
-			days[day] = append(days[day], seriesDay{keys.Span{Start: keys.Key{Series: key, Time: start}, End: keys.Key{Series: key, Time: end}}, int(d.Rows[i].Count)})
+			days[day] = append(days[day], seriesDay{keys.Span{Start: keys.Key{Series: key, Time: start}, End: keys.Key{Series: key, Time: end}}, d.Rows[i].Count})
 		}
 	}
 	if err := rows.End(); err != nil {
