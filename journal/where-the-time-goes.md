@@ -30,6 +30,10 @@ Its drivers were 78% busy or withheld. Half as many again should leave them unde
 
 5. Which is better on separate machines, and does either carry the sudden burst that 0.6.0 could not? What holds up the rest?
 
+That borrowing lost its writes to new meters, before the burst or in it. So it was repeated once the relay carried them.
+
+6. Does the relay save every batch through the burst? And which of the waits for a copy's check can be shortened at no cost to it?
+
 ## Method
 
 [sample.py](../experiments/where-time-goes/sample.py) reads each machine's kernel counters and its node's metrics every 5 s, and [table.py](../experiments/where-time-goes/table.py) sums them by phase.
