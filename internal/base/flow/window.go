@@ -13,8 +13,8 @@ type Window struct {
 	Least, First int
 	// Fixed keeps it from widening.
 	Fixed bool
-	// Unpaced refuses nobody for the length of its line.
-	Unpaced bool
+	// Line, if set, takes the place of Few as the number who may wait however slowly the line moves.
+	Line int
 	// Late, if set, takes the place of the constant.
 	Late time.Duration
 	// Patient has Ended narrow it only for requests that ran out of time, or all but did. Those that are slow however
@@ -128,7 +128,7 @@ func (w *Window) lineUp(now time.Duration, t *Ticket) bool {
 		return true
 	}
 	// A burst needs a moment to show its pace. With no answers at all the line stands for an outage, which work should wait out.
-	judged := !w.Unpaced && s.behind > Few && !w.Silent(now) && !w.isOpening(now) && (flooded || now-s.grewAt < Silence && now-oldest.since > Silence)
+	judged := s.behind > cmp.Or(w.Line, Few) && !w.Silent(now) && !w.isOpening(now) && (flooded || now-s.grewAt < Silence && now-oldest.since > Silence)
 	if t.passedOver = flooded; judged && w.pace.timeFor(float64(min(l.line.size*lanes, s.behind))) > (t.Deadline-now)/3*2 {
 		t.passedOver, s.grewAt = true, now
 		return false

@@ -115,7 +115,8 @@ func (q *Query) giveUpCopies(awaited []keys.Span) {
 // When an outage begins, most queries are for meters whose feeders are not yet known. The plain way costs each fourteen messages,
 // which would fill the keepers before any copy was made. So only a few go at once, and find the feeders for those in line.
 // A slow one gives up its place after scoutsLead. The others leave the line when their meters come or the fills end, so its pace does not say how long they will wait.
-const scoutsPerCore, scoutsLead = 2, 50 * time.Millisecond
+// But each takes CPU from the fills, so only linePerScout for each scout are sure of a place.
+const scoutsPerCore, scoutsLead, linePerScout = 2, 50 * time.Millisecond, 256
 
 // gate returns what lets a query go the plain way, and how long it may wait there.
 func (f *followed) gate(r *Reader) (*flow.Window, time.Duration) {

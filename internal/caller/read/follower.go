@@ -66,7 +66,7 @@ type Follower struct {
 func (r *Reader) Follow(network route.Network, config Following) *Follower {
 	r.shelf = follow.NewShelf(config.Bytes, config.Eager, network.Wake)
 	scouts := scoutsPerCore * cmp.Or(config.Cores, 1)
-	r.scoutGate = flow.Window{First: scouts, Least: scouts, Fixed: true, Unpaced: true}
+	r.scoutGate = flow.Window{First: scouts, Least: scouts, Fixed: true, Line: scouts * linePerScout}
 	return &Follower{
 		Env: route.Env{Router: r.router, Net: network}, reader: r, shelf: r.shelf, cores: cmp.Or(config.Cores, 1), start: config.Start,
 		keepers: map[string]*keeper{},
