@@ -40,7 +40,8 @@ type Rounds struct {
 	Points   *batch.Builder
 	Identity *identity
 	// Proxy is set if the points are other senders'.
-	Proxy Proxy
+	Proxy     Proxy
+	Registrar Registrar
 	// Offers are a wave's, or the one that is being recalled.
 	Offers *receipts.Tickets
 	// Pieces are this round's and Later the next round's.
@@ -61,13 +62,18 @@ type Rounds struct {
 	unchecked   []*Piece
 	needsChecks bool
 	smallPieces bool
+	// doubt is that of the Part whose points these are, and parts are those that come after it.
+	doubt whereabouts.Stamp
+	parts []Part
 	// blind is set by AsBlind.
 	blind bool
 	// onlyAsks means that nothing is saved. rules are then what the leaders have said of the ids.
 	onlyAsks bool
 	rules    []turns.Rule
 	// OnSaved, if set, hears of each piece that is saved.
-	OnSaved  func(*Piece, *cluster.Route, *protocol.WriteResult)
+	OnSaved func(*Piece, *cluster.Route, *protocol.WriteResult)
+	// OnEnded, if set, hears first of every attempt's end, with its result if it has one.
+	OnEnded  func(p *Piece, result *protocol.WriteResult, maybeSaved bool)
 	reviewAt time.Duration
 	// width is the most calls that have been out at once.
 	width int
@@ -113,7 +119,7 @@ func (r *Rounds) SetPoints(points *batch.Builder) {
 func (r *Rounds) Complete() bool { return len(r.Pieces) == 0 && len(r.Later) == 0 }
 
 func (r *Rounds) maybeSaved() bool {
-	return r.Saved || slices.ContainsFunc(r.Pieces, (*Piece).MaybeSaved)
+	return r.Saved || r.doubt != 0 || slices.ContainsFunc(r.Pieces, (*Piece).MaybeSaved)
 }
 
 // Fail notes an error that trying again cannot mend, unless that is nil.
@@ -199,9 +205,12 @@ func (r *Rounds) Send() {
 		a.redirects = a.redirects || redirected
 		next := p.prepare(at, r.Repeatable, r.Kind)
 		next.End, next.Restore, next.Joined, next.SampleWeight = r.reach(p, at), r.restore, r.joinedIn(p), r.sampleWeight
-		next.Onsets = p.onsets.of(next.Joined)
+		next.Onsets, next.Listed = p.onsets.of(next.Joined), p.listings.field(r.Job.Router)
 		if next.Tickets = r.Offers; r.Proxy != nil {
 			next = r.Proxy.Limit(p, next)
+		}
+		if r.Fail(r.asAdds(&next)); r.doubt != 0 && next.Adds.IsZero() {
+			return
 		}
 		if next.Asks = r.onlyAsks || !r.Repeatable && p.AsksFirst(&r.Job.Env, at); next.Asks {
 			next.Batch = nil
@@ -290,6 +299,7 @@ func (r *Rounds) cut(i int, at route.Place) {
 	}
 	half := Piece{since: p.since, whole: p.whole, proviso: p.proviso, Parting: p.Parting}
 	half.size, half.HeardAt, half.Registered, half.joined, half.onsets = min(p.size, sized), r.Job.Now, p.Registered, p.joined, p.onsets
+	half.listings = p.listings
 	if half.outcome = p.outcome; half.outcome == indexTold { // of the range before it was cut
 		half.outcome = nothingSaved
 	}
@@ -325,9 +335,9 @@ func (r *Rounds) encode(p *Piece) bool {
 	}
 	encoded, next := r.Points.Encode(nil, p.From, to, limit)
 	if next < p.To {
-		if r.Proxy != nil {
+		if r.Registrar != nil {
 			// Its receipts would stand for the rest too.
-			r.Proxy.Bar(p.From, p.To)
+			r.Registrar.Bar(p.From, p.To)
 			p.Return()
 			return false
 		}
@@ -362,12 +372,19 @@ func (r *Rounds) receive(a *attempt) {
 		} else if call.Err == nil {
 			p.HeardAt = r.Job.Now
 		}
+		var result *protocol.WriteResult
+		if call.Err == nil {
+			result = &reply.Results[i]
+		}
 		asked := a.request.Pieces[i].Asks
-		switch {
-		case asked:
+		maybeSaved := result != nil && !savedNothing(result.Fault.Code) || result == nil && call.Failure == route.Broken
+		if asked {
 			p.asking--
-		case call.Err == nil && !savedNothing(reply.Results[i].Fault.Code), call.Err != nil && call.Failure == route.Broken:
+		} else if maybeSaved {
 			p.outcome = unknown
+		}
+		if r.OnEnded != nil {
+			r.OnEnded(p, result, maybeSaved)
 		}
 		switch {
 		case p.IsSettled():
@@ -396,7 +413,7 @@ func savedNothing(code protocol.Code) bool {
 	switch code {
 	case protocol.Unregistered, protocol.Forgotten, protocol.Invalid, protocol.Overloaded, protocol.Moved, protocol.NotLeader, protocol.Unavailable, protocol.Outdated, protocol.Overtaken:
 		return true
-	case protocol.Restoring, protocol.Fenced, protocol.Undecided:
+	case protocol.Restoring, protocol.Fenced, protocol.Undecided, protocol.OldEra, protocol.Differs:
 		return true
 	default:
 		return false
@@ -486,6 +503,8 @@ func (r *Rounds) takeResult(p *Piece, addr string, rt *cluster.Route, result *pr
 		}
 	case protocol.Undecided:
 		r.Fail(fmt.Errorf("%w: %s", route.ErrUnavailable, route.FaultText(fault)))
+	case protocol.Differs, protocol.OldEra:
+		r.Fail(refusalInDoubt(fault))
 	case protocol.Invalid:
 		r.Fail(fmt.Errorf("%w: %s", route.ErrInvalid, route.FaultText(fault)))
 	case protocol.Restoring, protocol.Fenced:

@@ -57,6 +57,9 @@ func (w *Write) OnlyWhile(wanted func() error) { w.Wanted = wanted }
 // AsShutOut makes the write store nothing, and only shut out earlier writes of its keys. It is for before the first Step.
 func (w *Write) AsShutOut() { w.rounds.Kind, w.rounds.Repeatable = whereabouts.ShutOut, true }
 
+// Directly keeps the write from gatherers, who take only readings. An offer that went unanswered would leave it in doubt all the same. It is for before the first Step.
+func (w *Write) Directly() { w.offered = true }
+
 // Step takes in replies and makes the calls that are due.
 func (w *Write) Step(now time.Duration) {
 	if w.done {
@@ -78,11 +81,7 @@ func (w *Write) Step(now time.Duration) {
 	}
 	if maySend := !late && w.stopped == nil; admitted && w.twins.step(maySend) && w.stepScatter(maySend) {
 		deadline := w.Deadline
-		if w.twins.layers > 0 {
-			w.layers.step(&w.rounds, maySend)
-		} else {
-			w.rounds.Step(maySend)
-		}
+		w.stepParts(maySend)
 		if w.end += w.Deadline - deadline; w.rounds.Complete() {
 			w.twins.confirm()
 		}
@@ -129,17 +128,17 @@ func (w *Write) Close(cause error) {
 		return
 	}
 	w.done, cause = true, cmp.Or(cause, errors.New("abandoned"))
+	outcome := route.ErrRefused
+	if w.rounds.maybeSaved() || w.scatter.MaybeSaved() {
+		outcome = route.ErrUnknown
+	}
 	if w.Leave(); !w.Admitted {
-		if w.err = fmt.Errorf("%w: %w", route.ErrRefused, cause); w.begun {
+		if w.err = fmt.Errorf("%w: %w", outcome, cause); w.begun {
 			w.err = fmt.Errorf("%w: the cluster is behind with this client's earlier writes", w.err)
 		}
 		return
 	}
 	if !w.twins.complete() {
-		outcome := route.ErrRefused
-		if w.rounds.maybeSaved() || w.scatter.MaybeSaved() {
-			outcome = route.ErrUnknown
-		}
 		w.err = fmt.Errorf("%w: %w", outcome, w.explain(cause))
 	} else if expired := w.rounds.expired; expired != nil {
 		w.err = expired

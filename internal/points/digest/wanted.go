@@ -1,6 +1,7 @@
 package digest
 
 import (
+	"bytes"
 	"slices"
 	"sort"
 	"strings"
@@ -36,6 +37,20 @@ func metersWithin(meters []string, span keys.Span) []string {
 	return meters[from:max(from, to)]
 }
 
+// Only returns the meters that are picked and not set aside, so that the store can pass over the others' pages.
+func (b *Builder) Only() (meters []string, known bool) {
+	if !b.picks || !slices.Contains([]Kind{Totals, Stays, Courses, Fringes, Channels, Meters}, b.kind) {
+		return nil, false
+	}
+	if len(b.aside) == 0 {
+		return b.wanted, true
+	}
+	return slices.DeleteFunc(slices.Clone(b.wanted), func(meter string) bool {
+		_, aside := slices.BinarySearch(b.aside, meter)
+		return aside
+	}), true
+}
+
 // skipUnwanted returns nil if a series is of a meter that is wanted, and otherwise the start of the next that is.
 func (b *Builder) skipUnwanted(series []byte) (skipTo []byte) {
 	for ; len(b.wanted) > 0; b.wanted = b.wanted[1:] {
@@ -50,6 +65,20 @@ func (b *Builder) skipUnwanted(series []byte) (skipTo []byte) {
 		}
 	}
 	return []byte(keys.Everything.End.Series)
+}
+
+// addEntry returns the end of the entry's meter if no more of that are wanted, and otherwise nil.
+func (b *Builder) addEntry(entry []byte) (skipTo []byte) {
+	if b.body = appendRecord(b.body, entry, nil); b.spec.FirstTwo.IsZero() {
+		return nil
+	}
+	meter := keys.FirstID(entry)
+	if !bytes.HasPrefix(b.firstEntry, meter) || bytes.Equal(b.firstEntry, entry) {
+		b.firstEntry = append(b.firstEntry[:0], entry...)
+		return nil
+	}
+	b.key = append(append(b.key[:0], meter...), 0xff)
+	return b.key
 }
 
 // skipAside returns the end of a series' meter if that is among Aside, and otherwise nil.
