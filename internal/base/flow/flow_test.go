@@ -169,3 +169,16 @@ func TestClosedLoopsAreServedInTurn(t *testing.T) {
 		t.Errorf("%d of %d were served within their turn", within(trips, time.Second), len(trips))
 	}
 }
+
+func TestASlowLineTakesAsManyAsItIsGivenAndThenRefuses(t *testing.T) {
+	const line = 10 * Few
+	w, now := Window{First: 2, Least: 2, Fixed: true, Line: line}, time.Second
+	for ; w.Enter(now, &Ticket{Deadline: now + 4*time.Second, Wake: func() {}}); now += time.Millisecond / 2 {
+		if w.Waiting() > 2*line {
+			t.Fatal("it refuses nobody")
+		}
+	}
+	if w.Waiting() < line {
+		t.Errorf("it refuses with only %d in line", w.Waiting())
+	}
+}
