@@ -128,7 +128,7 @@ func (n *Node) keepHouse() {
 		n.peers.Watch(slices.Concat(n.Seats.Partners(), n.met))
 	}
 	if n.now >= n.describeAt || n.machine.Stopping != n.Seats.Stopping() {
-		n.describeAt = nextMultiple(n.now, describeEvery)
+		n.describeAt = nextMultiple(n.now, n.Seats.SweepEvery(describeEvery))
 		n.claimSpare()
 		n.describe()
 		n.noteCutOff()
@@ -138,7 +138,11 @@ func (n *Node) keepHouse() {
 			n.balancer.NotePause(n.now, late)
 			n.departure.neededAt = n.now
 		}
-		n.balanceAt = nextMultiple(n.now, balance.PlanEvery)
+		every := balance.PlanEvery
+		if len(n.peers.Missing()) == 0 { // or repairs would be spread over more time
+			every = n.Seats.SweepEvery(every)
+		}
+		n.balanceAt = nextMultiple(n.now, every)
 		n.logSilences()
 		n.dismissTwins()
 		if ranges := n.ledRanges(); len(ranges) > 0 && n.now >= n.heldUntil {

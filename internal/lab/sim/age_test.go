@@ -13,8 +13,8 @@ import (
 
 var ageBugs = []plantedBug{
 	{
-		name: "let a quiet seat sleep for good", file: "node/replica/sleep.go", old: "h.now >= s.tickAt ||",
-		new: "!BUG && h.now >= s.tickAt ||", story: "TestASleepingRangeKeepsItsLeader",
+		name: "let a quiet seat sleep for good", file: "node/replica/sleep.go", old: "h.now >= h.sweepAt ||",
+		new: "!BUG && h.now >= h.sweepAt ||", story: "TestASleepingRangeKeepsItsLeader",
 	},
 	{
 		name: "read on past a file that was put off", file: "storage/store/rows.go", old: "r.leash.EndBefore(start)",

@@ -231,7 +231,9 @@ func (h *Host) relievePressure() {
 	pinning := h.Log.Maintain(h.relog)
 	var fed []*seat
 	for _, s := range h.ordered {
-		s.pressed = slices.Contains(pinning, s.rangeID) || h.diskFull
+		if s.pressed = slices.Contains(pinning, s.rangeID) || h.diskFull; s.pressed {
+			s.rouse()
+		}
 		if s.store != nil && s.store.Status().Flushed >= s.flushedEarly {
 			fed = append(fed, s)
 		}

@@ -111,9 +111,7 @@ type Host struct {
 	cleaning  cleaning
 	odometer  odometer
 
-	ticking []*seat // for its memory
-	// No seat sleeps before awakeUntil.
-	awakeUntil time.Duration
+	sleepers
 
 	maintainAt time.Duration
 	counts     Counts
@@ -282,6 +280,7 @@ func (h *Host) Flush(now time.Duration) {
 		s.isDirty = false
 		if !s.retired {
 			s.process()
+			s.rouse()
 		}
 	}
 	clear(h.dirty)

@@ -40,6 +40,7 @@ func (s *seat) takeConsent(consent time.Duration, spared *keys.Span) {
 	// Passed from seat to seat it must shrink, though messages are delayed and clocks differ.
 	if consent > s.consent()+consentLasts/4 {
 		s.consentUntil = s.host.now + consent
+		s.rouse()
 		s.host.Index.Changed(s.rangeID) // the former keepers become partners
 	}
 	if s.spare(spared); s.consent() > 0 && !s.survivorsCanVote() {

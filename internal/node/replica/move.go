@@ -62,7 +62,7 @@ type Member struct {
 // Led returns the ranges that this machine leads with a live majority.
 func (h *Host) Led(now time.Duration) []LedRange {
 	h.now = now
-	var led []LedRange
+	led := make([]LedRange, 0, len(h.ordered)/cluster.Voters)
 	for _, s := range h.ordered {
 		if s.leader == nil || !s.hasLiveMajority() || s.state.Applied.Term != s.leader.term {
 			continue
@@ -73,6 +73,7 @@ func (h *Host) Led(now time.Duration) []LedRange {
 			Unchanged: now - max(s.changedAt, s.leader.since), Writes: s.usage.writeWork(), seat: s,
 			Offers: s.freshOffers(), Samples: &s.leader.samples, Changing: s.leader.changing != 0 || now < s.leader.transferAt,
 		}
+		r.Members = make([]Member, 0, len(r.Descriptor.Seats))
 		for _, other := range r.Descriptor.Seats {
 			r.Members = append(r.Members, s.member(other))
 		}

@@ -80,6 +80,7 @@ func (h *Host) learn(route *cluster.Route) {
 		if seated && self.ID == s.id {
 			s.meta.Known = *route
 			s.changedAt = h.now
+			s.rouse()
 			s.saveMeta()
 			h.Index.Changed(s.rangeID)
 			return

@@ -35,11 +35,8 @@ func (r *LedRange) EndPresplit() bool {
 }
 
 // Presplits reports whether this machine leads a range that has a plan, or whose samples may soon make one.
-func (h *Host) Presplits() bool {
-	for _, s := range h.ordered {
-		if s.leader != nil && (!s.state.Presplit.IsZero() || s.leader.samples.Promising(h.now)) {
-			return true
-		}
-	}
-	return false
+func (h *Host) Presplits() bool { return h.anyAlert((*seat).presplits) }
+
+func (s *seat) presplits() bool {
+	return s.leader != nil && (!s.state.Presplit.IsZero() || s.leader.samples.Promising(s.host.now))
 }

@@ -83,6 +83,7 @@ const fetchPatience = 10 * resendAfter
 func (s *seat) beginRecovery() {
 	s.recovery = &recovery{nonce: s.host.Rand.Uint64() | 1, began: s.host.now}
 	s.recovery.survey.restart(s.host.Rand.Uint64())
+	s.rouse()
 }
 
 func (s *seat) tickRecovery() {

@@ -110,7 +110,7 @@ func (h *Host) addSeat(meta seatMeta) *seat {
 func (s *seat) saveMeta() { s.log.SetMeta(s.meta.encode()) }
 
 func (s *seat) touch() {
-	if !s.isDirty {
+	if s.rouse(); !s.isDirty {
 		s.isDirty = true
 		s.host.dirty = append(s.host.dirty, s)
 	}

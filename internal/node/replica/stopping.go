@@ -119,9 +119,15 @@ func (h *Host) Part(now time.Duration) (durable bool) {
 
 // Cleared reports whether every seat that has a vote is running, has caught up with its own absence, and will go on.
 func (h *Host) Cleared() bool {
-	return h.stop == nil && !slices.ContainsFunc(h.ordered, func(s *seat) bool {
+	return h.stop == nil && !h.anyAlert(func(s *seat) bool {
+		if !s.awaitsClearing() {
+			return false
+		}
 		own, _ := s.known().Seat(s.id)
-		waits := s.recovery != nil || !h.Durable(s.clearedTicket) || s.state.Applied.Index < s.farewells.missedTo
-		return waits && own.Standing != cluster.Learner
+		return own.Standing != cluster.Learner
 	})
+}
+
+func (s *seat) awaitsClearing() bool {
+	return s.recovery != nil || !s.host.Durable(s.clearedTicket) || s.state.Applied.Index < s.farewells.missedTo
 }
