@@ -244,6 +244,32 @@ func TestAListFollowsAMeterThatIsRefiledBeforeItsSharedScan(t *testing.T) {
 	}
 }
 
+// Meter 7 has had one feeder, and meter 8 two.
+func TestOnlyADeleteOfAMeterWithAnotherFeederHasAnIncreaseMadeAgain(t *testing.T) {
+	for meter, again := range map[string]bool{"7": false, "8": true} {
+		f, c := start(t, 5)
+		for minute := range 10 {
+			for _, own := range [][2]string{{"1", "6"}, {"1", "7"}, {"1", "8"}, {"2", "8"}} {
+				f.put(own[0], own[1], "c", minute, float64(100+minute))
+			}
+		}
+		var deleted atomic.Bool
+		f.beforeScans(func(scan *protocol.ScanRequest) {
+			if digest.KindOf(scan.Digest) == digest.Totals && !deleted.Swap(true) {
+				f.Delete(keys.Meter("1", meter))
+			}
+		})
+		p := increasePlans["each feeder"]
+		p.Source, p.Bucket.Every, p.Select.From, p.Select.To = plan.Increases, time.Hour, minute(0).UnixNano(), minute(60).UnixNano()
+		answer := c.Run(t.Context(), &p)
+		for answer.Next() {
+		}
+		if must(t, answer.Err()); !deleted.Load() || answer.Explain().Pins > 0 != again {
+			t.Errorf("beside a delete of meter %s: %v", meter, answer.Explain())
+		}
+	}
+}
+
 func TestALongAnswerByMeterIsSearchedOnce(t *testing.T) {
 	f, c := start(t, 5)
 	for meter := range 30 {

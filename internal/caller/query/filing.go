@@ -7,6 +7,7 @@ import (
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/scan"
+	"meterline/internal/caller/settle"
 	"meterline/internal/cluster/changes"
 	"meterline/internal/points/keys"
 )
@@ -133,12 +134,32 @@ func (f *filing) since() (c changed, err error) {
 	return c, err
 }
 
-// confirm fails with errSuspect if any reading has been removed since the marks, or with heedsWrites if any has been written.
+// confirm fails with errSuspect if any reading that may have been refiled has been removed since the marks, or with heedsWrites if any has been written.
 // For a partial answer, it returns the keys that cannot tell.
 func (f *filing) confirm(heedsWrites bool) (down []scan.Gap, err error) {
 	c, err := f.since()
-	if len(c.removed) > 0 || slices.ContainsFunc(c.written, func(s keys.Selection) bool { return heedsWrites || s.From < c.expired }) {
+	if slices.ContainsFunc(c.written, func(s keys.Selection) bool { return heedsWrites || s.From < c.expired }) || len(c.removed) > 0 && !f.areOfLoneMeters(c.removed) {
 		err = errSuspect
 	}
 	return c.down, err
+}
+
+// areOfLoneMeters reports whether each removal is of one meter that has had no other feeder. Its entry would have been saved before any copy that the read met or missed.
+func (f *filing) areOfLoneMeters(removed []keys.Selection) bool {
+	if len(removed) > scan.MetersPerLookUp {
+		return false
+	}
+	pairs, meters := make([]keys.Series, len(removed)), make([]string, len(removed))
+	for i, gone := range removed {
+		pair, err := keys.ParseSeries(gone.Span.Start.Series)
+		if err != nil || !keys.Meter(pair.Feeder, pair.Meter).Covers(gone.Span) {
+			return false
+		}
+		pairs[i], meters[i] = pair, pair.Meter
+	}
+	directory := settle.LookUp{Reader: f.run}
+	feeders, err := directory.FeedersOfMeters(meters)
+	return err == nil && len(directory.Lost) == 0 && !slices.ContainsFunc(pairs, func(pair keys.Series) bool {
+		return !slices.Equal(feeders[pair.Meter], []string{pair.Feeder})
+	})
 }
