@@ -138,7 +138,7 @@ func (f *filing) since() (c changed, err error) {
 // For a partial answer, it returns the keys that cannot tell.
 func (f *filing) confirm(heedsWrites bool) (down []scan.Gap, err error) {
 	c, err := f.since()
-	if slices.ContainsFunc(c.written, func(s keys.Selection) bool { return heedsWrites || s.From < c.expired }) || len(c.removed) > 0 && !f.areOfLoneMeters(c.removed) {
+	if len(c.removed) > 0 && !f.areOfLoneMeters(c.removed) || slices.ContainsFunc(c.written, func(s keys.Selection) bool { return heedsWrites || s.From < c.expired }) {
 		err = errSuspect
 	}
 	return c.down, err

@@ -94,8 +94,8 @@ var turnBugs = []plantedBug{
 		new: "|| !BUG && s.From < c.expired", story: "TestAStepOfRetentionHidesNoReplacementAndFailsNoOtherQuery",
 	},
 	{
-		name: "give a reading again that moves during a query", file: "caller/query/filing.go", old: "if len(c.removed) > 0 || slices.ContainsFunc(c.written",
-		new: "if !BUG && len(c.removed) > 0 || !BUG && slices.ContainsFunc(c.written", story: "TestAReadingThatGetsItsFeederComesOnceInTheLastReadingsOfAll",
+		name: "give a reading again that moves during a query", file: "caller/query/filing.go", old: "if len(c.removed) > 0 && !f.areOfLoneMeters(c.removed) || slices.ContainsFunc(c.written",
+		new: "if !BUG && len(c.removed) > 0 && !f.areOfLoneMeters(c.removed) || !BUG && slices.ContainsFunc(c.written", story: "TestAReadingThatGetsItsFeederComesOnceInTheLastReadingsOfAll",
 	},
 	{
 		name: "probe only the first of some readings", file: "storage/store/probe.go", old: "; !part.Last {",
