@@ -38,7 +38,7 @@ func metersWithin(meters []string, span keys.Span) []string {
 
 // Only returns the meters that are picked and not set aside, so that the store can pass over the others' pages.
 func (b *Builder) Only() (meters []string, known bool) {
-	if !b.picks || !slices.Contains([]Kind{Totals, Stays, Courses, Fringes, Channels, Meters}, b.kind) {
+	if !b.picks || !slices.Contains([]Kind{Totals, Summaries, Stays, Courses, Fringes, Channels, Meters}, b.kind) {
 		return nil, false
 	}
 	if len(b.aside) == 0 {
