@@ -3,11 +3,16 @@ package client_test
 import (
 	"fmt"
 	"math"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"meterline/client"
+	"meterline/internal/caller/query"
+	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 // swap puts in a meter that reads 3 more, which only its declaration tells from use.
@@ -239,4 +244,40 @@ func TestAnExchangeFitsAcrossValuesThatAreNotValid(t *testing.T) {
 	if got := f.swapHoursOn("1"); math.Abs(got.Sum-12) > 1e-9 {
 		t.Errorf("the increase is %+v", got)
 	}
+}
+
+// The exchange of feeder 4 holds on feeder 3 only if it fits, so each pull repeats the readings beside it.
+func TestAPullOfAFeederLooksUpOnlyItsOwnMetersAmongManyExchanges(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f, c := startOnVirtualTime(t, 5)
+		fleet := randomFleet{fake: f}
+		fleet.fileSwapped("3", 30, 40)
+		fleet.fileSwapped("4", 0, 10)
+		exchanges := []client.Exchange{swap}
+		exchanges[0].Feeder = "4"
+		for i := range 2 * query.ManyExchanges {
+			exchanges = append(exchanges, client.Exchange{Feeder: "14", Meter: fmt.Sprint(100 + i), Channel: "kwh", Time: swap.Time, Final: 503})
+		}
+		must(t, c.DeclareExchanges(t.Context(), exchanges))
+		cursor, points := "", 0
+		pull := func() {
+			changes := c.Changes(t.Context(), client.Query{Feeders: []client.FeederSpan{client.Feeder("3")}}, cursor)
+			for points = 0; changes.Next(); {
+				points += len(changes.Columns().Times)
+			}
+			must(t, changes.Err())
+			cursor = changes.Cursor()
+		}
+		pull()
+		var lookedUp atomic.Int64
+		f.beforeScans(func(scan *protocol.ScanRequest) {
+			if digest.KindOf(scan.Digest) == digest.Entries {
+				lookedUp.Add(int64(len(scan.Digest.Meters)))
+			}
+		})
+		if pull(); points != 2 || lookedUp.Load() > 10 {
+			t.Errorf("a pull with no news gave %d points, and looked up %d meters", points, lookedUp.Load())
+		}
+	})
 }

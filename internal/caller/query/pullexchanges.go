@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -10,6 +11,7 @@ import (
 	"meterline/internal/caller/route"
 	"meterline/internal/cluster/changes"
 	"meterline/internal/points/declared"
+	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 )
 
@@ -112,8 +114,7 @@ func (p *Pull) findBesideExchanges() error {
 		}
 	}
 	if facts.IDs != declared.IDsUnique {
-		unsettled := func(some []exchange.Record) error { return steps.OfUnsettled(some, len(removed) > 0) }
-		if err := steps.Each(exchange.Within(keys.All(exchange.Space), p.within.Channels), unsettled); err != nil {
+		if err := p.findUnsettled(&steps, feeders, len(removed) > 0); err != nil {
 			return err
 		}
 	}
@@ -143,6 +144,45 @@ func (p *Pull) findSuspects() (suspects []changes.Box, err error) {
 		}
 	}
 	return suspects, nil
+}
+
+// ManyExchanges take longer to read than a few feeders' meters do to list. Only tests change it.
+var ManyExchanges = 1024
+
+// maxPulledMeters bounds that list.
+const maxPulledMeters = 1 << 14
+
+var errFewerMeters = errors.New("the pulled meters' exchanges are to be read by themselves")
+
+// findUnsettled goes through all exchanges, unless they are many and the pulled meters are few.
+func (p *Pull) findUnsettled(steps *exchange.Steps, feeders keys.Spans, anyRemoved bool) error {
+	take := func(some []exchange.Record) error { return steps.OfUnsettled(some, anyRemoved) }
+	var meters []string
+	mayList := !slices.Contains(feeders, allPoints)
+	err := steps.Each(exchange.Within(keys.All(exchange.Space), p.within.Channels), func(some []exchange.Record) error {
+		if mayList && len(some) >= ManyExchanges {
+			if meters, mayList = p.metersOn(feeders); mayList {
+				return errFewerMeters
+			}
+		}
+		return take(some)
+	})
+	if !errors.Is(err, errFewerMeters) {
+		return err
+	} else if len(meters) == 0 {
+		return nil
+	}
+	return steps.Each(exchange.Selection{Meters: meters, Channels: p.within.Channels, From: keys.MinTime, To: keys.MaxTime}, take)
+}
+
+// metersOn reports false unless it has listed them all. One that gets its first reading later is pulled for that.
+func (p *Pull) metersOn(feeders keys.Spans) (meters []string, all bool) {
+	rows := p.run.read(read.Request{Spans: feeders, Channels: p.within.Channels, From: keys.MinTime, To: keys.MaxTime, Digest: &digest.Spec{Kind: digest.Meters}})
+	defer rows.Close()
+	for len(meters) <= maxPulledMeters && rows.Next() {
+		meters = append(meters, rows.Digested().Meter)
+	}
+	return meters, len(meters) <= maxPulledMeters && rows.Err() == nil
 }
 
 // nameRemoved returns, in order, the records of some channels that have been taken from among readings, and the meters of those that a purge has unnamed.
