@@ -25,6 +25,8 @@ type filing struct {
 	partial bool
 	// sparesUnnamed is for a reader that sees for itself to what leaves the empty feeder.
 	sparesUnnamed bool
+	// wasPinned is for an answer that began as of one moment, and so is upset by any delete.
+	wasPinned bool
 	// marks have no Index for the keys that gave no answer.
 	marks []changes.Mark
 }
@@ -146,7 +148,7 @@ func (f *filing) confirm(heedsWrites bool) (down []scan.Gap, err error) {
 
 // areOfLoneMeters reports whether each removal is of one meter that has had no other feeder. Its entry would have been saved before any copy that the read met or missed.
 func (f *filing) areOfLoneMeters(removed []keys.Selection) bool {
-	if len(removed) > scan.MetersPerLookUp {
+	if f.wasPinned || len(removed) > scan.MetersPerLookUp {
 		return false
 	}
 	pairs, meters := make([]keys.Series, len(removed)), make([]string, len(removed))

@@ -132,7 +132,7 @@ func (s *source) looksLong() bool {
 func (s *source) checkForgone() error {
 	pins := s.run.pins
 	s.run.unpin()
-	s.filing = &filing{run: s.run, within: s.request.Reach(), marks: pins.Marks()}
+	s.filing = &filing{run: s.run, within: s.request.Reach(), marks: pins.Marks(), wasPinned: true}
 	err := s.check()
 	if isSuspect(err) && s.streaming {
 		return fmt.Errorf("%w: readings were deleted or filed under another feeder during the query, which had lost its pins: %s", route.ErrUnavailable, pins.Forgone())
