@@ -54,7 +54,7 @@ type housekeeping struct {
 	pressure      balance.Pressure
 	silent        []string // partners whose silence has been logged
 
-	gaugedAt, describeAt, balanceAt, twinsAt time.Duration
+	gaugedAt, describeAt, balanceAt, twinsAt, partnersAt time.Duration
 	// heldUntil keeps the balancer from beginning anything that a shutdown would interrupt.
 	heldUntil time.Duration
 }
@@ -123,8 +123,8 @@ func (n *Node) keepHouse() {
 	if !n.departure.wasSeated && len(n.Seats.Ranges()) == 0 && (n.seatsKnownAt == 0 || !n.Ready()) {
 		n.seatsKnownAt = n.now + seatsShowIn
 	}
-	if n.partnersStale {
-		n.partnersStale = false
+	if n.partnersStale && n.now >= n.partnersAt {
+		n.partnersStale, n.partnersAt = false, n.now+n.Seats.SweepEvery(replica.TickInterval)-replica.TickInterval
 		n.peers.Watch(slices.Concat(n.Seats.Partners(), n.met))
 	}
 	if n.now >= n.describeAt || n.machine.Stopping != n.Seats.Stopping() {

@@ -79,6 +79,7 @@ type Host struct {
 	ordered    []*seat // by range id, so that map order decides nothing
 	tombstones map[cluster.RangeID]seatMeta
 	orphans    map[cluster.RangeID]*orphanAudit
+	orphanIDs  []cluster.RangeID // ascending; some may have gone since
 	// offersUntil is when each store that is on offer stops waiting for a seat.
 	offersUntil map[cluster.RangeID]time.Duration
 	// behindAt is when an append last showed a seat to be far behind its leader.
@@ -355,7 +356,7 @@ func (h *Host) send(to cluster.Node, m Message) {
 func (h *Host) Partners() []cluster.Node {
 	byAge := slices.Clone(h.ordered)
 	slices.SortStableFunc(byAge, func(a, b *seat) int { return cmp.Compare(b.changedAt, a.changedAt) })
-	var nodes []cluster.Node
+	nodes := make([]cluster.Node, 0, len(byAge)*(cluster.Voters+1))
 	for _, s := range byAge {
 		for _, other := range s.known().Seats {
 			nodes = append(nodes, other.Node)

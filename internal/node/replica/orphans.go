@@ -30,6 +30,7 @@ func (h *Host) isOrphan(id cluster.RangeID) bool {
 
 func (h *Host) auditOrphans() {
 	audits := map[cluster.RangeID]*orphanAudit{}
+	h.orphanIDs = nil
 	for _, st := range h.Stores.All() {
 		if !h.isOrphan(st.ID()) || st.IsWrittenOff() {
 			continue
@@ -38,7 +39,7 @@ func (h *Host) auditOrphans() {
 		if audit == nil || audit.through != status.Through {
 			audit = &orphanAudit{cleared: status.Span.Start, through: status.Through, nonce: uint64(h.now)}
 		}
-		audits[st.ID()] = audit
+		audits[st.ID()], h.orphanIDs = audit, append(h.orphanIDs, st.ID())
 	}
 	h.orphans = audits
 	if len(audits) == 0 {
@@ -61,9 +62,9 @@ func (h *Host) checkOrphans(route *cluster.Route) {
 		return
 	}
 	h.tellNewAddress(route)
-	for _, st := range h.Stores.All() {
-		switch audit := h.orphans[st.ID()]; {
-		case audit != nil && h.sendOffer(st, route), !h.isLetGo(st, route):
+	for _, id := range h.orphanIDs {
+		switch audit, st := h.orphans[id], h.Stores.Store(id); {
+		case audit == nil, st == nil, h.sendOffer(st, route), !h.isLetGo(st, route):
 		case route.Epoch > st.FedIn():
 			h.Logger.Warn("setting aside files from before an accepted loss; see `meterline aside list`", "range", route.ID.String())
 			h.Stores.WriteOff(st.ID())
