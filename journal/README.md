@@ -37,6 +37,7 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [The head](head.md) | Recent points in memory |
 | | [Segment layout](segment-layout.md) | By time, by series, or in tiers? |
 | | [Five years of history](age.md) | Ranges that grow, or sealed eras? |
+| | [Thousands of seats](many-seats.md) | How does a node's loop spend time only on the seats that have work? |
 | | [Large machines](large-machines.md) | What must stay in memory, and what must a start read? |
 | | [Stored figures](stored-figures.md) | How do long totals and increases leave blocks unread, with the same marks? |
 | | [Rollups](rollups.md) | How could figures outlive their readings? A design, not built |
@@ -111,6 +112,7 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [Figures and windows](figures-and-windows.md) | What must be read on each side, so that a bucket is the same in every window? |
 | | [The present, when clocks are wrong](the-present.md) | What does an answer say of readings that are dated after the present? |
 | | [The Python package](python.md) | How does the Go client fill Arrow's memory, and survive Ctrl-C and a fork? |
+| | [Cheaper totals after a switch](cheaper-switches.md) | Where did an increase's second of CPU go, and why did copies stop answering? |
 | | [Turns by time](turns-by-time.md) | Why does a switched meter's backlog owe nothing, and no debt starve a reader? |
 | | [One reading, one value](one-reading-one-value.md) | Who settles a reading that is sent under two feeders, or under one and none? |
 | | [Batches of moved meters](batches-of-moves.md) | How does a slow write get more time, and a stuck one none? |

@@ -107,7 +107,7 @@ We looked into it with 30,000 meters on six cores that were far too busy, so onl
 
 We first took `cannot read ...: busy` for a later read that gives up at the first refusal. It does not: a refused call is repeated for as long as the patience lasts.
 
-Nothing was changed, as no quiet machine was at hand to judge it on. To let a total in once, with one age for all its reads, should finish more of them. But 46 increases and 87 totals a second would still need more cores than were left.
+Nothing was changed, as no quiet machine was at hand to judge it on. To let a total in once, with one age for all its reads, should finish more of them. But 46 increases and 87 totals a second would still need more cores than were left. [They were made cheaper later.](cheaper-switches.md)
 
 ## What stands in the way
 

@@ -15,6 +15,7 @@ A delete no longer writes spared exchanges again to tell pulls of them.
 
 **Cost.** Each such pull reads all exchanges and their meters' directory entries, and repeats two readings for each of those steps until an admin declares it for its feeder.
 With 100,000 exchanges on five busy nodes, a pull of one feeder with no news took 0.81 s, against 0.08 s at 0.6.0 (medians of seven).
+Since then, a pull that meets over 1,024 lists its feeders' meters, and reads only theirs if those are under 16,384. `TestAPullOfAFeederLooksUpOnlyItsOwnMetersAmongManyExchanges` counts its look-ups; it was not timed again.
 
 ## A deleted exchange
 
