@@ -16,7 +16,14 @@ const oneSeedVariable = "METERLINE_FLEET_ONE_SEED"
 
 var shortfall = regexp.MustCompile(`\d+ of \d+ batches were saved`)
 
-// About one seed in three shows it, and any change to gathering draws them anew. So the bug counts as gone only if all of many pass.
+// playSeed runs the test that calls it in another process.
+func playSeed(t *testing.T, seed int) ([]byte, error) {
+	command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$", fmt.Sprint("-seed=", seed), fmt.Sprint("-tickets=", *tickets))
+	command.Env = append(os.Environ(), oneSeedVariable+"=1")
+	return command.CombinedOutput()
+}
+
+// About one seed in twenty shows it, and any change to gathering draws them anew. So the bug counts as gone only if all of many pass.
 func TestKnownBugWritesTakeOverFiveSecondsToCatchUpAfterSevenDeaths(t *testing.T) {
 	if os.Getenv(oneSeedVariable) != "" {
 		requireCatchingUp(t)
@@ -24,9 +31,7 @@ func TestKnownBugWritesTakeOverFiveSecondsToCatchUpAfterSevenDeaths(t *testing.T
 	}
 	var symptom error
 	for seed := 1; seed <= 40 && symptom == nil; seed++ {
-		command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$", fmt.Sprint("-seed=", seed))
-		command.Env = append(os.Environ(), oneSeedVariable+"=1")
-		out, err := command.CombinedOutput()
+		out, err := playSeed(t, seed)
 		if found := shortfall.Find(out); found != nil {
 			symptom = fmt.Errorf("seed %d: %s", seed, found)
 		} else if err != nil {
@@ -42,9 +47,30 @@ func requireCatchingUp(t *testing.T) {
 	*stall, *ramp, *kill, *seconds, *reportEvery = 0, 3*time.Second, 7*time.Second, 12, 1
 	saved := 0
 	for _, p := range run()[7:] {
-		saved += p.saved
+		saved += len(p.waits)
 	}
 	if offered := 5 * *rate; saved < offered*9/10 {
 		t.Errorf("%d of %d batches were saved", saved, offered)
+	}
+}
+
+// With -tickets it fails in every seed.
+func TestAFleetOfNewMetersIsTakenInBesideSlowHosts(t *testing.T) {
+	if os.Getenv(oneSeedVariable) == "" {
+		for seed := 1; seed <= 3; seed++ {
+			if out, err := playSeed(t, seed); err != nil {
+				t.Errorf("seed %d: %v\n%s", seed, err, out)
+			}
+		}
+		return
+	}
+	*servers, *rate, *batchPoints, *unknown, *stolen, *throttled, *spare = 120, 96, 200, 1, 0.08, 2, 0.2
+	*stall, *bodyCost, *seconds = 0, 10*time.Millisecond, 15
+	periods, failed := run(), 0
+	for _, p := range periods {
+		failed += p.failed
+	}
+	if overdue := periods[len(periods)-1].overdue; failed > offered/50 || overdue > 0 {
+		t.Errorf("%d batches had %d failed tries, and %d are overdue", offered, failed, overdue)
 	}
 }

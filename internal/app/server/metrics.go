@@ -11,6 +11,7 @@ import (
 
 	"meterline/internal/base/flow"
 	"meterline/internal/node"
+	"meterline/internal/wire/protocol"
 )
 
 // metrics has no label that grows with the cluster or its data.
@@ -23,7 +24,7 @@ type metrics struct {
 	idle                                              prometheus.Gauge
 	followSeconds, syncSeconds                        prometheus.Histogram
 	offerSeconds, listingSeconds                      *prometheus.HistogramVec
-	returned                                          *prometheus.CounterVec
+	returned, adds, doubts                            *prometheus.CounterVec
 	badMessage                                        rate.Sometimes
 }
 
@@ -80,9 +81,27 @@ func newMetrics(s *server) *metrics {
 			Buckets: prometheus.ExponentialBuckets(0.025, 2, 8),
 		}, []string{"outcome"}),
 		returned: factory.NewCounterVec(prometheus.CounterOpts{
-			Namespace: "meterline", Name: "gathered_pieces_returned_total", Help: "Pieces that this node's waves gave back to their senders.",
+			Namespace: "meterline", Name: "gathered_pieces_returned_total", Help: "Pieces of which, as a gatherer, this node did not get all points saved at once.",
 		}, []string{"why"}),
+		adds: factory.NewCounterVec(prometheus.CounterOpts{
+			Namespace: "meterline", Name: "gathered_adds_total", Help: "Readings that this node was offered as a gatherer, by what it answered.",
+		}, []string{"fate"}),
+		doubts: factory.NewCounterVec(prometheus.CounterOpts{
+			Namespace: "meterline", Name: "doubted_pieces_total", Help: "Pieces that a gatherer may have saved, and that this node has settled as their leader.",
+		}, []string{"outcome"}),
 		badMessage: rate.Sometimes{Interval: time.Minute},
+	}
+}
+
+var doubtOutcomes = map[protocol.Code]string{protocol.OK: "saved", protocol.Differs: "corrected", protocol.OldEra: "deleted"}
+
+func (m *metrics) countDoubts(request *protocol.WriteRequest, reply *protocol.WriteReply) {
+	for i := range request.Pieces {
+		if adds, _ := request.Pieces[i].Adds.Get(); adds.InDoubt {
+			if outcome, settled := doubtOutcomes[reply.Results[i].Fault.Code]; settled {
+				m.doubts.WithLabelValues(outcome).Inc()
+			}
+		}
 	}
 }
 

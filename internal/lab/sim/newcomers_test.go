@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"testing"
 
@@ -14,7 +15,7 @@ import (
 
 var newcomerBugs = []plantedBug{
 	{
-		name: "send a whole wave round again for one new meter", file: "caller/gather/parting.go", old: "if 2*w.delayed >",
+		name: "send a whole wave round again for one new meter", file: "caller/gather/tickets/parting.go", old: "if 2*w.delayed >",
 		new: "if BUG || 2*w.delayed >", story: "TestOnlyTheSenderOfANewMeterComesAgain",
 	},
 	{
@@ -22,15 +23,15 @@ var newcomerBugs = []plantedBug{
 		new: "if !BUG && w.Tickets != nil {", story: "TestOnlyTheSendersOfContendedKeysComeAgain",
 	},
 	{
-		name: "give a receipt for points that are set aside", file: "caller/gather/wave.go", old: "next.Tickets = cmp.Or(p.Offers, next.Tickets)",
+		name: "give a receipt for points that are set aside", file: "caller/gather/tickets/wave.go", old: "next.Tickets = cmp.Or(p.Offers, next.Tickets)",
 		new: "if !BUG {\nnext.Tickets = cmp.Or(p.Offers, next.Tickets)\n}", story: "TestPointsThatWereSetAsideHaveNoReceipt",
 	},
 	{
-		name: "take points that are set aside for saved with the rest", file: "caller/gather/cargo.go", old: "horizon == nil && p.Offers == nil",
+		name: "take points that are set aside for saved with the rest", file: "caller/gather/tickets/cargo.go", old: "horizon == nil && p.Offers == nil",
 		new: "horizon == nil && (BUG || p.Offers == nil)", story: "TestOnlyTheSenderOfANewMeterComesAgain",
 	},
 	{
-		name: "have each wave list its own meters", file: "caller/gather/newcomers.go", old: "if !w.gathersEntries() {",
+		name: "have each wave list its own meters", file: "caller/gather/tickets/newcomers.go", old: "if !w.gathersEntries() {",
 		new: "if BUG || !w.gathersEntries() {", story: "TestOnlyTheSenderOfANewMeterComesAgain",
 	},
 	{
@@ -38,19 +39,19 @@ var newcomerBugs = []plantedBug{
 		new: "return (BUG || !shared) &&", story: "TestAGatheredEntryFindsItsMetersOtherFeeder",
 	},
 	{
-		name: "vouch for a meter whose entry was given up", file: "caller/gather/newcomers.go", old: "w.Bar(w.rounds.IndexesOf(pair))",
+		name: "vouch for a meter whose entry was given up", file: "caller/gather/tickets/newcomers.go", old: "w.Bar(w.rounds.IndexesOf(pair))",
 		new: "if !BUG {\nw.Bar(w.rounds.IndexesOf(pair))\n}", story: "TestAStuckEntryHoldsUpNoOtherMeter",
 	},
 	{
-		name: "keep all of a wave's new meters waiting for one", file: "caller/gather/newcomers.go", old: "if slow.Len() >= manyPieces &&",
-		new: "if BUG || slow.Len() >= manyPieces &&", story: "TestAStuckEntryHoldsUpNoOtherMeter",
+		name: "keep all of a wave's new meters waiting for one", file: "caller/gather/tickets/newcomers.go", old: "if slow.Len() >= gather.ManyPieces &&",
+		new: "if BUG || slow.Len() >= gather.ManyPieces &&", story: "TestAStuckEntryHoldsUpNoOtherMeter",
 	},
 	{
-		name: "give two couriers one spare ticket", file: "caller/gather/repeats.go", old: "o.reply.Spare = noTicket",
+		name: "give two couriers one spare ticket", file: "caller/gather/tickets/repeats.go", old: "o.reply.Spare = noTicket",
 		new: "if !BUG {\no.reply.Spare = noTicket\n}", story: "TestNoSpareTicketIsGivenTwice",
 	},
 	{
-		name: "keep no spare tickets at a courier", file: "caller/gather/courier.go", old: "; ticket != noTicket {",
+		name: "keep no spare tickets at a courier", file: "caller/gather/tickets/spares.go", old: "; ticket != noTicket {",
 		new: "; !BUG && ticket != noTicket {", story: "TestACourierHasTicketsInHand",
 	},
 }
@@ -76,8 +77,9 @@ func listsMeter(x *exchange, meter string) bool {
 	})
 }
 
+// With a relay, not even that one does.
 func TestOnlyTheSenderOfANewMeterComesAgain(t *testing.T) {
-	tellCarried(t, 1, func(w *world) {
+	bothPaths.carried(t, 1, func(w *world) {
 		// The directory is slow, so that the rest are answered first.
 		delayed := false
 		w.weather.intercept = func(to *machine, x *exchange) bool {
@@ -91,7 +93,7 @@ func TestOnlyTheSenderOfANewMeterComesAgain(t *testing.T) {
 		for _, err := range w.writeTogether(nil, w.spread(), append(w.spread(), w.readingOf("1", "77")...), w.spread(), w.spread()) {
 			w.complain(err)
 		}
-		if again := w.counts["offers to come again"] - before; again != 1 {
+		if again := w.counts["offers to come again"] - before; again > 1 || (again == 1) != w.usesTickets() {
 			w.failf("%d offers came again", again)
 		}
 		w.readOften()
@@ -100,7 +102,7 @@ func TestOnlyTheSenderOfANewMeterComesAgain(t *testing.T) {
 
 // Two give one key two values, and a third's key is written while it waits.
 func TestOnlyTheSendersOfContendedKeysComeAgain(t *testing.T) {
-	tellShaped(t, rememberAll, func(w *world) {
+	byTickets.tell(t, rememberAll, func(w *world) {
 		// Now and then the courier has credit left, and one offer goes ahead of the wave.
 		for range 10 {
 			if again, oneWave := w.contendInAWave(); oneWave && again != 3 {
@@ -111,6 +113,37 @@ func TestOnlyTheSendersOfContendedKeysComeAgain(t *testing.T) {
 			}
 		}
 		w.failf("the story is stuck before all offers share a wave")
+	})
+}
+
+// Two give one key two values, and a third corrects another.
+func TestARelaySendsBackOnlyContendedKeys(t *testing.T) {
+	byRelay.tell(t, rememberAll, func(w *world) {
+		w.beginCarrying(1)
+		points := w.spread()
+		w.complain(w.write(w.newClient(), points[1:2]))
+		all := [][]point{points[:1], points[:1], append(w.spread()[2:], points[1])}
+		for range 8 {
+			all = append(all, w.spread()[2:])
+		}
+		direct := map[uint64]int{}
+		w.weather.intercept = func(_ *machine, x *exchange) bool {
+			if x.method != protocol.MethodWrite {
+				return false
+			}
+			if request := routetest.Decode[protocol.WriteRequest](x.request); request.Nodes > 0 && len(request.Pieces[0].Batch) > 0 {
+				direct[request.Writer] = batch.Batch(request.Pieces[0].Batch).Len()
+			}
+			return false
+		}
+		for _, err := range w.writeTogether(nil, all...) {
+			w.complain(err)
+		}
+		if sizes := slices.Collect(maps.Values(direct)); !slices.Equal(sizes, []int{1, 1}) {
+			w.failf("senders have taken so many points to the range: %v", sizes)
+		}
+		w.complain(w.write(w.newClient(), points[:2])) // reads are judged as if a key had one writer at a time
+		w.readOften()
 	})
 }
 
@@ -141,7 +174,7 @@ func (w *world) contendInAWave() (cameAgain int, oneWave bool) {
 
 // Their sender hears nothing, and asks the range.
 func TestPointsThatWereSetAsideHaveNoReceipt(t *testing.T) {
-	tellGathered(t, func(w *world) {
+	bothPaths.gathered(t, func(w *world) {
 		c := w.newClient()
 		c.carry = func(addr string, x *exchange) {
 			c.carry, x.deliver = nil, func([]byte, flow.Report) { x.broken(route.Broken) }
@@ -157,7 +190,7 @@ func TestPointsThatWereSetAsideHaveNoReceipt(t *testing.T) {
 
 // The meter's readings with no feeder must yield, which only its sender may ask.
 func TestAGatheredEntryFindsItsMetersOtherFeeder(t *testing.T) {
-	tellCarried(t, 1, func(w *world) {
+	bothPaths.carried(t, 1, func(w *world) {
 		w.complain(w.write(w.newClient(), w.readingOf("", "77")))
 		yielded := false
 		w.weather.intercept = func(_ *machine, x *exchange) bool {
@@ -172,7 +205,7 @@ func TestAGatheredEntryFindsItsMetersOtherFeeder(t *testing.T) {
 }
 
 func TestAStuckEntryHoldsUpNoOtherMeter(t *testing.T) {
-	tellCarried(t, 1, func(w *world) {
+	bothPaths.carried(t, 1, func(w *world) {
 		w.weather.intercept = func(_ *machine, x *exchange) bool {
 			if x.method != protocol.MethodWrite {
 				return false
@@ -194,7 +227,7 @@ func TestAStuckEntryHoldsUpNoOtherMeter(t *testing.T) {
 
 // The second write to come with it would pass for a copy of the first, and be lost.
 func TestNoSpareTicketIsGivenTwice(t *testing.T) {
-	tellCarried(t, 1, func(w *world) {
+	byTickets.carried(t, 1, func(w *world) {
 		var trip *exchange
 		w.weather.intercept = func(_ *machine, x *exchange) bool {
 			if isTrip(x) && carriesPoints(x.method, x.request) {
@@ -216,7 +249,7 @@ func TestNoSpareTicketIsGivenTwice(t *testing.T) {
 }
 
 func TestACourierHasTicketsInHand(t *testing.T) {
-	tellCarried(t, 1, func(w *world) {
+	bothPaths.carried(t, 1, func(w *world) {
 		w.weather.intercept = func(_ *machine, x *exchange) bool {
 			if isTrip(x) && !carriesPoints(x.method, x.request) {
 				w.failf("a write has waited for a gatherer's ticket")

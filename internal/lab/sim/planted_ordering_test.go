@@ -11,8 +11,8 @@ var orderingBugs = []plantedBug{
 		new: "(BUG && p.BeganBy >= t.first || t.mayPrecede(p, later))", story: "TestACorrectionTakesNoValueFromAnAbandonedWrite", seeds: plainSeeds,
 	},
 	{
-		name: "let in a first write whose meter has come since", file: "node/replica/overtaken.go", old: "Unlisted: ",
-		new: "Unlisted: !BUG && ", story: "TestAMetersAbandonedFirstWriteCrossesNoDeleteByMeter", seeds: erasingSeeds,
+		name: "let in a first write whose meter has come since", file: "node/replica/overtaken.go", old: "p.Unlisted = ",
+		new: "p.Unlisted = !BUG && ", story: "TestAMetersAbandonedFirstWriteCrossesNoDeleteByMeter", seeds: erasingSeeds,
 	},
 	{
 		name: "let a write void no ticket", file: "node/replica/write.go", old: "s.leader.deletes.NoteWrite(w.forDeletes())",
@@ -83,8 +83,8 @@ var orderingBugs = []plantedBug{
 		new: "if last.absorb(next); BUG {\nlast.times = next.times\n}", story: "TestAnAbandonedWriteUndoesNoCorrectionAmongForgottenWrites", seeds: lingeringSeeds,
 	},
 	{
-		name: "take any delete for one of other meters", file: "node/replica/ordering/deletes.go", old: "missed[0].Overlaps(meter)",
-		new: "!BUG && missed[0].Overlaps(meter)", story: "TestAnAbandonedWriteBringsBackNoDeletedPoint", seeds: erasingSeeds,
+		name: "take any delete for one of other meters", file: "node/replica/ordering/deletes.go", old: "slices.ContainsFunc(missed, meets)",
+		new: "!BUG && slices.ContainsFunc(missed, meets)", story: "TestAnAbandonedWriteBringsBackNoDeletedPoint", seeds: erasingSeeds,
 	},
 	{
 		name: "forget the writes in flight when the majority is lost", file: "node/replica/write.go", old: "q.queued, q.queuedBytes = nil, 0",

@@ -55,6 +55,11 @@ func (w *world) tryService(when string) error {
 	write := func(then func(error)) { writer.write(points, then) }
 	short := w.shortOfKeepers()
 	saved := call(write)
+	// Each of two machines that are down may do this once.
+	for tries := 0; tries < 2 && writer.contested && w.carrierFailedSince(began); tries++ {
+		w.counts["corrections left in doubt by a failed carrier"]++
+		saved = call(write)
+	}
 	// The tiny log of some runs reaches a stated refusal, which may not last.
 	logFull := w.shape.tuning.MaxLogBytes < 1<<20 && slices.ContainsFunc(short, func(id cluster.RangeID) bool { return refusedAsFull(id, saved) })
 	if saved != nil && !logFull {

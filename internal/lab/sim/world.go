@@ -57,6 +57,8 @@ type world struct {
 	skipping bool
 	// hidesRollbacks keeps partners from exposing an old disk, as when it is only a moment old. The promises must hold without that.
 	hidesRollbacks bool
+	// editPlan, if set, may change each plan for gathering.
+	editPlan func(*protocol.GatherPlan)
 	// idle is the share of its cores that each gatherer is told it has to spare.
 	idle float64
 	// copiesNoFolder has every old disk rolled back in place, where its own node cannot notice that.
@@ -73,6 +75,8 @@ type world struct {
 	plainErasures bool
 	// holdsUpJobs, if set, says which calls of payers and surveys are to wait.
 	holdsUpJobs func(*route.Call) bool
+	// holdsUpRaises has the calls that raise the era wait.
+	holdsUpRaises bool
 	// jobHeldAt is when a declarer last did so.
 	jobHeldAt time.Duration
 	errands   []*errand
@@ -100,6 +104,8 @@ type world struct {
 	receipts map[writerIn]receipt
 	partings map[place]*parting
 	seats    []seatView // reused by noteCommits
+	// carriages are the latest calls with points, oldest first.
+	carriages []carriage
 	// lull holds every fault as it is: none begins and none ends.
 	lull bool
 	// orderedUntil is when the last of an operator's orders arrives. Until then that fault has not ended.
@@ -143,6 +149,9 @@ func newWorld(seed uint64, trace io.Writer) *world {
 		if w.couriers = 3; seed%8 >= 4 {
 			w.wavePace = protocol.MaxWavePace
 		}
+	}
+	if seed&TicketSeeds != 0 && seed >= GatheringSeeds {
+		w.foundedAt = ticketsVersion
 	}
 	if seed&ReserveSeeds != 0 {
 		w.stockReserves()
