@@ -56,7 +56,7 @@ A keeper refused a copy's check while a debt stood on it, and each switched mete
 
 ## In a burst
 
-BURST
+Job `switch` has 5,000 queries a second, of which 45 are increases and 89 totals, on six nodes with 16 cores.
 
 ## What stands in the way
 
