@@ -76,7 +76,7 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [Floods of handshakes](handshake-floods.md) | How do writes get through a flood of reads with TLS? |
 | | [What a flood must cost](flood-roofline.md) | Why did floods cost leaders, and what would serving 90% take? |
 | | [Following](following.md), [through scattered batches](following-scattered-batches.md) | How does a client answer a burst from its own copies, and stay as current as a scan? |
-| | [The whole burst](burst.md), [flat copies](flat-copies.md) | How do copies of 800,000 meters fit a client, and get there within seconds? |
+| | [The whole burst](burst.md), [flat copies](flat-copies.md), [cheap fills](cheap-fills.md) | How do copies of 800,000 meters fit a client, and get there within seconds? |
 | | [Calls that were owed service](owed-service.md) | Why did a client's gate, a keeper that was behind, or a slow disk fail them? |
 | | [An outage on hundreds of small machines](outage-on-a-fleet.md) | What bounds a keeper's cost when clients are many, and each message is dear? |
 | | [Overload](overload.md), [the whole utility](whole-utility.md) | What gives way when there is too much to do? |

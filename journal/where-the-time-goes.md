@@ -125,13 +125,69 @@ We guessed wrongly that the drivers' cores were all that was missing. What might
 - Fills of an hour could wait until those of 15 minutes are done, and then fetch only what is missing. They are three quarters of the bytes, for 2% of the queries.
 - Fills could give way to writes on a full server.
 
+## On 16 servers, a third time
+
+There were 24 drivers, on two sets of AMD EPYC machines. [phases.py](../experiments/burst/phases.py) sums up their reports. **The benchmark calls each run void,** since some drivers fell behind in the burst. Two servers were killed 30 s into it.
+
+    meterlab bench --shards 24 --whole-fleet --timeout 5s --check-share 0.02 --workers 12 --meters 40000000 --fleet-history 5m --past-hours 1 --long-meters 162 --past-feeders 82 \
+      --mix outage --collectors scattered --write-via line --batch 5000 --resend 30s --warmup 10s --duration 70s --burst-at 20s --rates $(seq -s, 20000 20006)
+
+A fill brings whole stored blocks, so the minute of the hour matters. The last two runs had their clocks set to that of 0.6.0's.
+
+| in turn, each on a fresh store | minute | % on time: calm; the first 10 s; from 15 to 30 s; after the kill | % failed in the first 10 s | the same two spans, of drivers that lost under a fifth to their hosts | of the burst's 48,000 batches: sent again; given up |
+|---|---|---|---|---|---|
+| **Slow machines,** seed 9201: tickets, plain fills | 19 | 83.7; 10.9; 38.4; 17.6 | 33 | | 94%; **25,189** |
+| 0.6.0 | 28 | 95.2; 15.1; 27.7; 5.7 | 26 | | 79%; **17,700** |
+| **Quicker machines,** seed 9202: the relay, plain fills | 9 | 97.8; 69.0; 97.1; 77.6 | 4.4 | 77.0; 99.5 (17 drivers) | 1.2%; none |
+| 0.6.0 | 21 | 99.4; **78.0; 98.3;** 84.7 | 6.0 | 83.5; 99.3 (19) | 0.2%; none |
+| b053692f: bounded checks, tickets, excerpts | 26 | 99.1; 72.0; 97.4; 96.4 | 9.7 | 82.3; 99.8 (18) | 0.1%; none |
+| The relay, plain fills | 21 | 98.8; 71.2; 92.8; 90.0 | 10.5 | 85.8; 99.1 (17) | 0.1%; none |
+| **The last:** the same, with the scouts' line bounded. Of 20 drivers. | 21 | 99.7; **77.3; 93.5;** 93.7 | 2.7 | 81.4; 98.3 (17) | 0.1%; none |
+
+**The targets of 80% and 99% are missed, and these runs do not show that the collapse is mended.** On the quicker machines 0.6.0 did not collapse either, and the relay never ran on the slow ones. Those for batches were met in two of the relay's three runs, and in the other until the kill.
+Which drivers their hosts starved decided more than the build did. Three to seven lost a fifth or more in each run, and one about half.
+
+On the slow machines **writes collapsed first,** with plain fills even in the calm: 89% were sent again, against 8% with 0.6.0. One gatherer of four took 1.8 s for an offer, where the others took 0.3 to 0.7, and the collectors' repeats then sent 2.5 GB a second.
+The cause was not proved. With no new meters, on a reused store, no batch failed even in the burst. In one run the gatherer's look-up of every point among its new meters held one lock for 5 s of 8. Two more runs of b053692f there were void by our own mistakes: a node joined the last run's cluster, and loading outlasted the start.
+
+The last run in full. Machines' time is the percentage computing, sending, on disk, withheld and idle.
+
+| phase | took | the limit, and how it is counted | half; 90%; the last | servers | drivers | why the last were last |
+|---|---|---|---|---|---|---|
+| Loading 1.7 billion points | 71 s | 25 s: the servers' CPU for it, over their 128 cores | Drivers ended at 68; 70; 71 s | 22, 14, 2, 11, **51** | | No tail. All waited for replies. |
+| 20,000 queries a second | 99.7% on time | Two round trips of 2 ms | Drivers had 99.7; 99.6; 99.2% | 22, 20, 2, 16, 38 | 9, 10, 0, 10, 70 | |
+| 200,000: the first 10 s | 77.3% | 85 to 92%: first copies take 1.5 to 3 s of the spare network, and half of the queries are late meanwhile | 82; 63; **1.6%** | 32, 21, 2, 13, 31 | 33, 14, 0, 11, 41 | A slower machine: that driver lost 52% to its host. The others waited for their copies. |
+| From 15 to 30 s | 93.5% | All: the servers used 62 cores of 128 | 98.6; 95.7; **2.2%** | 27, 21, 2, 14, 34 | 28, 11, 0, 13, 47 | The same driver, which then lost 57%, had three quarters of the late queries. |
+| With two servers killed, for 20 s | 93.7% | As above, on 14 servers | 97.5; 82; 39% | 29, 21, 2, 12, 35 | 27, 10, 0, 15, 47 | A fault, and that driver |
+| 800 to 960 batches a second, throughout | 0.1% sent again, all at the kill | About 15 ms: three round trips, a sync and sending | | | | Waiting for others. An offer spent 145 to 213 ms at its gatherer, for the slowest of its ranges. |
+
+| p50; p99, ms, with failures as endless | calm | the first 10 s | 20 to 30 s | the last 10 s, after the kill |
+|---|---|---|---|---|
+| A stricken meter's 15 minutes | | 52; endless | 33; endless | 37; 338 |
+| A stricken feeder's five minutes | | 40; endless | 28; endless | 29; 324 |
+| Its hour | | 45; endless | 29; endless | 30; 312 |
+| Any meter's hour | 16; 82 | 48; endless | 32; endless | 36; 301 |
+| Its day | 15; 93 | 24; 454 | 19; 203 | 20; 133 |
+| Its 90 days | 26; 198 | 38; 688 | 27; 282 | 28; 194 |
+| Any feeder's five minutes | 13; 74 | 25; 1,132 | 21; 558 | 23; 190 |
+| Its past hour | 12; 54 | 33; endless | 27; endless | 30; 368 |
+| A live batch | 232; 919 | 314; 899 | 197; 897 | 204; 569 |
+| A batch of the backlog | | 62; 618 | 46; 266 | 46; 198 |
+
+**No checked answer was wrong in any run.** In the last, four more drivers checked every one of their 1.7 million answers. That took their cores, so only half were on time, and they are left out above. The others checked every answer by meter or about a past hour, and 2% of the rest.
+Reading back found exactly the acknowledged points in three of the five runs on the quicker machines, and in the last a count by SQL agreed. It found **5,836 fewer with 0.6.0, and 13 fewer in the relay's second run,** of 2.1 billion.
+Drivers do not wait for each other's last writes before they read, which would explain both, and 0.6.0's began up to 2 s apart. But those stores were gone before we looked, so that is not proved.
+
+**Repeats are dear for the relay.** When the whole fleet's readings were sent again a few minutes later, 27 to 79% of the batches failed their one try, in five runs. Leaders spent a fifth of the CPU comparing them with their files.
+Once they read a busy stretch in one pass, 5% failed, in one run. Tickets had taken such a replay with no failure, on the other machines.
+
 ## The targets for an outage
 
 | measure | target | result |
 |---|---|---|
 | CPU of a total or an increase after a switch | 2 times | About met for ten minutes, and [up to 5 for a day](switched-meters.md#measured) |
 | The slowest query beside a switched backlog | 2 times, and none fails | [Met](turns-by-time.md#what-it-gains) |
-| The whole burst on 16 servers: on time in its first 10 s; after | 95%; 99.9% | **Missed:** 10%; 9%. A quarter of it had 88.5%; 99.8%. The first 10 s cannot reach 95% while fills take 2 to 3 s. |
+| The whole burst on 16 servers: on time in its first 10 s; after | 95%; 99.9%, and later 80%; 99% | **Missed:** 10%; 9%, and [later](#on-16-servers-a-third-time) 69 to 77%; 93 to 97%. A quarter of it had 88.5%; 99.8%. The first 10 s cannot reach 95% while fills take 2 to 3 s. |
 | The same with the switch, while two servers die | 99% | **Missed:** 58 to 71%, at a twentieth of the rate |
 | The client's CPU | 0.5 | **Missed:** [0.71 to 0.85](flat-copies.md) |
 | `daily` into pyarrow | 0.4 of the CPU, and 99% of 20,000 on time | **Missed:** [0.46 to 0.50](python.md#figures). That rate was not tried. |
