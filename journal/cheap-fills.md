@@ -27,7 +27,7 @@ So fills are plain, and [the other way is a patch](../experiments/burst/excerpt-
 |---|---|
 | Queries by meter [wait for their copy](bugs/queries-by-meter-are-refused-as-an-outage-begins.md), and are woken by it | Modelled, on 210 servers: 94.6% served in the first 2 s became all. With the rest, on real drivers that had their cores: 3.5 to 5.4% failed in the first 10 s, and now 0.2 to 1.1%. |
 | First copies go before wider ones | Modelled, on three seeds: within the noise. Kept by arithmetic, since the hours are over half of the bytes, for 2% of the queries. |
-| A keeper whose replies take twice the usual time is passed over for 4 s | Modelled, on 70 servers and three seeds: 93.1 to 96.4% on time became 96.2 to 98.4. **No test fails without it.** With few calls, a later check of another keeper already serves those who wait for the slow one. |
+| A keeper whose replies take twice the usual time is passed over for 4 s | Modelled, on 70 servers and three seeds: 93.1 to 96.4% on time became 96.2 to 98.4. In `TestAKeeperThatStaysSlowServesFewQueries`, a third of the queries waited for it, and now under a tenth. Two earlier forms of that test passed without it, since a later check of another keeper served them. |
 | A fill's buffer doubles | Not timed. Growing it had taken 2% of a driver. |
 
 These were modelled too, by `go run ./experiments/burst/fleet -servers 70 -clients 30 -rate 2000`, and left out:

@@ -25,7 +25,7 @@ Fills are neither multiplied nor refused, and are raced only when their keeper i
 **A sudden outage was not shown to be mended.** With heavier writes and the rate rising in steps, neither build served any rate on that machine. 0.6.0 had its copies after 25 s, failing up to 13% of the queries meanwhile, and then had 25 to 95% on time.
 The new build failed 3% at most, but was still fetching copies after 75 s, with 18 to 65% on time. Writes now leave fills less of such cores.
 
-**What is left.** Service is normal after about 10 s, not 2. Collectors send their backlog first, and the clients then have seconds of queries to decode. Fills are still dear, so a sudden outage on nodes that writes nearly fill stays late.
+**What is left.** Service is normal after about 10 s, not 2. Collectors send their backlog first, and the clients then have seconds of queries to decode. A sudden outage on nodes that writes nearly fill stays late. Fills have since [become cheap](../cheap-fills.md).
 
 **Cost.** Under load a query waits where it used to go the plain way. A keeper that is alive and stuck is waited for longer while answers are generally slow. Fills for one busy keeper can hold up those for others.
 

@@ -167,3 +167,29 @@ func TestAFillIsNotRacedWhileItsKeeperIsAlive(t *testing.T) {
 		}
 	})
 }
+
+// All are slow at first, so that such waits are not hedged. The queries come too seldom for a later one's check to serve them.
+func TestAKeeperThatStaysSlowServesFewQueries(t *testing.T) {
+	tellFollowed(t, func(w *world, v *watcher) {
+		const queries = 120
+		w.delayChecks(flow.Late)
+		v.askSteadily(0, 2*time.Second)
+		slow, late := w.settled(pointsRange).keepers[0], 0
+		w.weather.intercept = func(to *machine, x *exchange) bool {
+			if deliver := x.deliver; x.method == protocol.MethodFollow && to == slow {
+				x.deliver = func(frame []byte, report flow.Report) { w.after(flow.Late, func() { deliver(frame, report) }) }
+			}
+			return false
+		}
+		v.askSteadily(0, 5*time.Second)
+		for range queries {
+			if v.askSteadily(0, 10*time.Millisecond)[0] >= flow.Late {
+				late++
+			}
+			w.runFor(flow.Late)
+		}
+		if late > queries/10 {
+			w.failf("%d of %d queries waited for the slow keeper", late, queries)
+		}
+	})
+}
