@@ -79,6 +79,7 @@ type Host struct {
 	ordered    []*seat // by range id, so that map order decides nothing
 	tombstones map[cluster.RangeID]seatMeta
 	orphans    map[cluster.RangeID]*orphanAudit
+	orphanIDs  []cluster.RangeID // ascending; some may have gone since
 	// offersUntil is when each store that is on offer stops waiting for a seat.
 	offersUntil map[cluster.RangeID]time.Duration
 	// behindAt is when an append last showed a seat to be far behind its leader.
@@ -112,9 +113,7 @@ type Host struct {
 	cleaning  cleaning
 	odometer  odometer
 
-	ticking []*seat // for its memory
-	// No seat sleeps before awakeUntil.
-	awakeUntil time.Duration
+	sleepers
 
 	maintainAt time.Duration
 	counts     Counts
@@ -283,6 +282,7 @@ func (h *Host) Flush(now time.Duration) {
 		s.isDirty = false
 		if !s.retired {
 			s.process()
+			s.rouse()
 		}
 	}
 	clear(h.dirty)
@@ -357,7 +357,7 @@ func (h *Host) send(to cluster.Node, m Message) {
 func (h *Host) Partners() []cluster.Node {
 	byAge := slices.Clone(h.ordered)
 	slices.SortStableFunc(byAge, func(a, b *seat) int { return cmp.Compare(b.changedAt, a.changedAt) })
-	var nodes []cluster.Node
+	nodes := make([]cluster.Node, 0, len(byAge)*(cluster.Voters+1))
 	for _, s := range byAge {
 		for _, other := range s.known().Seats {
 			nodes = append(nodes, other.Node)
