@@ -128,7 +128,7 @@ So only the skipped beat shows here. In the seed that I read, the largest span's
 | The next leaves once the last is half answered | 11; 5; 1 |
 | **The next skips a beat until then** | 6; 1; 0 |
 
-Among 200 servers, two seeds in 40 still take over five seconds to catch up, so that stays a known bug. In one the successor dies too. Its senders then went to the ranges, and stopped other spans' writes. They now go to a third gatherer, which spares those but fails as many tries: 726, against 584.
+Among 200 servers, two seeds in 40 still took over five seconds to catch up, and a third did after later changes, so that stays a known bug. In one the successor dies too. Its senders then went to the ranges, and stopped other spans' writes. They now go to a third gatherer, which spares those but fails as many tries: 726, against 584.
 In the other the successor is a slow machine, and dialling uses up what it has to spare. `standby.patch` has each gatherer keep its successor warm. That took the seed from 662 failed tries to 182, and the mean of the others from 8 to 4, in 30 and 38 seeds.
 It is not applied, since it gives every leader another link for each range, and has not run on processes.
 
@@ -149,7 +149,19 @@ The last cause was found by reading, and the logs show only a few such writes. E
 
 ## Results
 
-The runs are under way.
+The model ran at d4b46461, before the Hello for a named leader. Its machine was shared and full, so some runs were stopped unfinished.
+
+| modelled, at 800 batches a second | before | target | failed tries, by seed |
+|---|---|---|---|
+| 1,000 servers, all meters new, 25 s | Nothing saved | No backlog by 15 s | 0, 0, 0. Three more seeds had none in their first 5 s, and were stopped. |
+| 1,000, of which seven die | 1,248 | Under 50 | 0, 11, 1, 0, 1 and **62, which misses it** |
+| 3,000, a sudden load | 8,529 in 15 s | Under 50 | None in three seeds by 10 s, nor in a fourth by 5 s. **All were stopped there.** |
+| 3,000, all meters new | | No backlog by 15 s | **Not measured.** Seven runs were stopped before their first 5 s: they need over 7 GB, and had too little of a core. |
+
+Earlier builds had 0, 1, 0 and 1 in the first row. In the second they had 0, 731, 0 and 309, before a flight could skip a beat.
+
+**On processes,** the two scripts that showed the collapse and the slow calm write were first run five times beside other work, at load averages of 160 to 400 on 32 cores. All five were void: two ended in set-up or were stopped, and three found their cores full.
+In one of those, 120 nodes gave up all 2,880 batches. The calm medians were 157 and 151 ms.
 
 ## Costs
 
