@@ -37,6 +37,7 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [The head](head.md) | Recent points in memory |
 | | [Segment layout](segment-layout.md) | By time, by series, or in tiers? |
 | | [Five years of history](age.md) | Ranges that grow, or sealed eras? |
+| | [Thousands of seats](many-seats.md) | How does a node's loop spend time only on the seats that have work? |
 | | [Large machines](large-machines.md) | What must stay in memory, and what must a start read? |
 | | [Stored figures](stored-figures.md) | How do long totals and increases leave blocks unread, with the same marks? |
 | | [Rollups](rollups.md) | How could figures outlive their readings? A design, not built |
@@ -60,7 +61,7 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [Presplitting](presplitting.md) | How a cold start cuts and places its ranges while they are empty |
 | | [Couriers](couriers.md) | Why gathering collapsed on 350 servers, and what bounds a gatherer's packets |
 | | [Level waves](level-waves.md) | Why most offers came twice, new meters at scale, and a gatherer's death |
-| | [The relay](relay.md) | Which rules let scattered writes go without tickets? Checked in Spin, and not built |
+| | [The relay](relay.md) | Which rules let scattered writes go without tickets, and what does each part gain? |
 | | [Fences, as built](fences.md) | How do deletes hold back late adds with no need of the first range, and at what cost to it? |
 | | [Adds at the leader](adds-at-the-leader.md) | How is each scattered point compared with the store cheaply, and what if it cannot be? |
 | | [Points in doubt](points-in-doubt.md) | What must a sender keep, when nobody can tell it what was saved? |
@@ -75,12 +76,12 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [Floods of handshakes](handshake-floods.md) | How do writes get through a flood of reads with TLS? |
 | | [What a flood must cost](flood-roofline.md) | Why did floods cost leaders, and what would serving 90% take? |
 | | [Following](following.md), [through scattered batches](following-scattered-batches.md) | How does a client answer a burst from its own copies, and stay as current as a scan? |
-| | [The whole burst](burst.md), [flat copies](flat-copies.md) | How do copies of 800,000 meters fit a client, and get there within seconds? |
+| | [The whole burst](burst.md), [flat copies](flat-copies.md), [cheap fills](cheap-fills.md) | How do copies of 800,000 meters fit a client, and get there within seconds? |
 | | [Calls that were owed service](owed-service.md) | Why did a client's gate, a keeper that was behind, or a slow disk fail them? |
 | | [An outage on hundreds of small machines](outage-on-a-fleet.md) | What bounds a keeper's cost when clients are many, and each message is dear? |
 | | [Overload](overload.md), [the whole utility](whole-utility.md) | What gives way when there is too much to do? |
 | | [Slow is not dead](slow-is-not-dead.md), [packets between nodes](peer-packets.md) | How is a busy peer told from a dead one, and how little need peers say? |
-| **Checks** | [Fault checks](fault-checks.md), [traces and streams](random-streams.md), [planted bugs](planted-bugs.md), [changed tests](changed-tests.md), [restored checks](restored-checks.md), [checking by hand](checking-by-hand.md), [the final check](final-check.md), [checks of version 6](checks-of-version-6.md), [of version 7](checks-of-version-7.md), [steady tests](steady-tests.md), [six limits](limits-rechecked.md) | What the checks found, and whether they can fail |
+| **Checks** | [Fault checks](fault-checks.md), [traces and streams](random-streams.md), [planted bugs](planted-bugs.md), [changed tests](changed-tests.md), [restored checks](restored-checks.md), [results explained by inference](results-explained-by-inference.md), [checking by hand](checking-by-hand.md), [the final check](final-check.md), [checks of version 6](checks-of-version-6.md), [of version 7](checks-of-version-7.md), [steady tests](steady-tests.md), [six limits](limits-rechecked.md) | What the checks found, and whether they can fail |
 | | [Every kind against every mechanism](matrix.md) | What catches the next kind of data that a mechanism forgets? |
 | | [Version 7](version-7.md) | Why is version 5 no longer served? |
 | | [Splitting `route`](splitting-route.md) | Where are its seams, and what shows that nothing changed? |
@@ -114,6 +115,7 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [Figures and windows](figures-and-windows.md) | What must be read on each side, so that a bucket is the same in every window? |
 | | [The present, when clocks are wrong](the-present.md) | What does an answer say of readings that are dated after the present? |
 | | [The Python package](python.md) | How does the Go client fill Arrow's memory, and survive Ctrl-C and a fork? |
+| | [Cheaper totals after a switch](cheaper-switches.md) | Where did an increase's second of CPU go, and why did copies stop answering? |
 | | [Turns by time](turns-by-time.md) | Why does a switched meter's backlog owe nothing, and no debt starve a reader? |
 | | [One reading, one value](one-reading-one-value.md) | Who settles a reading that is sent under two feeders, or under one and none? |
 | | [Batches of moved meters](batches-of-moves.md) | How does a slow write get more time, and a stuck one none? |

@@ -54,7 +54,7 @@ type housekeeping struct {
 	pressure      balance.Pressure
 	silent        []string // partners whose silence has been logged
 
-	gaugedAt, describeAt, balanceAt, twinsAt time.Duration
+	gaugedAt, describeAt, balanceAt, twinsAt, partnersAt time.Duration
 	// heldUntil keeps the balancer from beginning anything that a shutdown would interrupt.
 	heldUntil time.Duration
 }
@@ -123,12 +123,12 @@ func (n *Node) keepHouse() {
 	if !n.departure.wasSeated && len(n.Seats.Ranges()) == 0 && (n.seatsKnownAt == 0 || !n.Ready()) {
 		n.seatsKnownAt = n.now + seatsShowIn
 	}
-	if n.partnersStale {
-		n.partnersStale = false
+	if n.partnersStale && n.now >= n.partnersAt {
+		n.partnersStale, n.partnersAt = false, n.now+n.Seats.SweepEvery(replica.TickInterval)-replica.TickInterval
 		n.peers.Watch(slices.Concat(n.Seats.Partners(), n.met))
 	}
 	if n.now >= n.describeAt || n.machine.Stopping != n.Seats.Stopping() {
-		n.describeAt = nextMultiple(n.now, describeEvery)
+		n.describeAt = nextMultiple(n.now, n.Seats.SweepEvery(describeEvery))
 		n.claimSpare()
 		n.describe()
 		n.noteCutOff()
@@ -138,7 +138,11 @@ func (n *Node) keepHouse() {
 			n.balancer.NotePause(n.now, late)
 			n.departure.neededAt = n.now
 		}
-		n.balanceAt = nextMultiple(n.now, balance.PlanEvery)
+		every := balance.PlanEvery
+		if len(n.peers.Missing()) == 0 { // or repairs would be spread over more time
+			every = n.Seats.SweepEvery(every)
+		}
+		n.balanceAt = nextMultiple(n.now, every)
 		n.logSilences()
 		n.dismissTwins()
 		if ranges := n.ledRanges(); len(ranges) > 0 && n.now >= n.heldUntil {

@@ -81,7 +81,7 @@ func (r *run) takePins(order pin.Order) error {
 
 // unpin may be repeated.
 func (r *run) unpin() {
-	if r.pins == nil {
+	if r.pins == nil || r.lent {
 		return
 	}
 	// A program may exit once its answer has ended, so the prompt nodes are waited for.
@@ -132,7 +132,7 @@ func (s *source) looksLong() bool {
 func (s *source) checkForgone() error {
 	pins := s.run.pins
 	s.run.unpin()
-	s.filing = &filing{run: s.run, within: s.request.Reach(), marks: pins.Marks()}
+	s.filing = &filing{run: s.run, within: s.request.Reach(), marks: pins.Marks(), wasPinned: true}
 	err := s.check()
 	if isSuspect(err) && s.streaming {
 		return fmt.Errorf("%w: readings were deleted or filed under another feeder during the query, which had lost its pins: %s", route.ErrUnavailable, pins.Forgone())

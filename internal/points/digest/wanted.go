@@ -9,9 +9,9 @@ import (
 	"meterline/internal/points/keys"
 )
 
-// Within returns the spec with only those of its meters, Probes, Outages, Exchanges, Uses and Labels that may have keys in a span.
+// Within returns the spec with only those of its meters, Probes, Outages, Exchanges, Uses, Strays and Labels that may have keys in a span.
 func (s *Spec) Within(span keys.Span) *Spec {
-	if s == nil || len(s.Meters) == 0 && s.Steps == nil && s.Labels.IsZero() && s.Uses.IsZero() && !s.Outages.namesAny() && len(s.Exchanges.List)+len(s.Probes)+len(s.Aside)+len(s.Forgotten) == 0 {
+	if s == nil || len(s.Meters) == 0 && s.Steps == nil && s.Labels.IsZero() && s.Uses.IsZero() && s.Strays.IsZero() && !s.Outages.namesAny() && len(s.Exchanges.List)+len(s.Probes)+len(s.Aside)+len(s.Forgotten) == 0 {
 		return s
 	}
 	within := *s
@@ -25,6 +25,7 @@ func (s *Spec) Within(span keys.Span) *Spec {
 	within.Exchanges.cutTo(span)
 	within.Labels.Change(func(l *Labels) { l.cutTo(span) })
 	within.Uses.Change(func(u *Uses) { u.cutTo(span) })
+	within.Strays.Change(func(all *Strays) { all.cutTo(span) })
 	return &within
 }
 
@@ -39,7 +40,7 @@ func metersWithin(meters []string, span keys.Span) []string {
 
 // Only returns the meters that are picked and not set aside, so that the store can pass over the others' pages.
 func (b *Builder) Only() (meters []string, known bool) {
-	if !b.picks || !slices.Contains([]Kind{Totals, Stays, Courses, Fringes, Channels, Meters}, b.kind) {
+	if !b.picks || !slices.Contains([]Kind{Totals, Summaries, Stays, Courses, Fringes, Channels, Meters}, b.kind) {
 		return nil, false
 	}
 	if len(b.aside) == 0 {
