@@ -46,6 +46,49 @@ Three more models each took 15 to 25 minutes to read some fixes and break them.
 - A delete by meter looks for a restore only beforehand, so if it stalls, it could take what a later restore has brought. Only read.
 - Partial backups prune nothing, so a place that fills meanwhile may have no way to be freed. Only read.
 
+## The relay
+
+The model that built the leader's side ran these, so they are no independent test. The load was 50 to 300.
+
+### The simulator
+
+| commit | seeds, and their flags | failed | cause |
+|---|---|---|---|
+| e3c5424c and the relay's first landing | 600: `--gather`, `--carry`, and the first with `--erase` and `--join` | 52 | Of those that were read, all but one were the simulator's. Its admin deleted by meter without closing the directory, and it still owed service to corrections whose carrier had failed. The one had all its couriers down. |
+| 601e4385 | 600, with `--erase` and `--upgrade` | 5 | A silent courier was not avoided, and a relay that was cut from a leader kept its points. Three writes were unknown with no correction. The one that was traced lay in [an earlier delete](../docs/known-issues.md). |
+| 630a8938 | 519: `--gather` with `--ids`, `--switch` and `--polls` | 9 | One refused write appeared, because the simulator sent a gatherer's answered call again. The transport never does. The rest are of `--ids`, below. |
+| 136897b2 | 873: `--gather`, and both ways with `--erase` | 3 | Two were one seed, whose sender kept to a gatherer that was cut off. One was unknown for a purged delete of another meter, which is a known issue. |
+| 72c23042 | 1,500: `--carry`, `--gather`, `--gather --erase`, `--gather --join`, `--carry --upgrade` | 0 | |
+| 5b6b6688 | 299: both ways with `--erase` | 0 | |
+
+The last two rows had 98,000 pieces of adds saved, 63,000 with series sent back, 16,000 stale and 3,800 in doubt. The check of service excused 29 corrections.
+`--mirror` and `--plans` were never run with gathering.
+
+**`--gather --ids` fails without the relay too:** 9 of the same 200 seeds at b053692f, and no test runs that pair. Most are reads that are refused for disputed copies. One is a wrong answer, in both programs, and was not traced:
+with `--ids --seed 4294969449`, a write has one reading both with a feeder and with none while the ids become per feeder, and the empty feeder keeps its older value.
+
+### On processes
+
+Each is `final-check FOLDER 1 NAME`, or `meterlab check --erase --faults upgrade,kill-two,pause-leader` between two builds by `promisecheck/build`, of which the first is of 0.6.0. **No run of the relay had a wrong answer or a lost point.**
+The counters are the highest on one node: readings that its relay saved, sent back and left in doubt, and pieces in doubt that it settled as a leader.
+
+| commit | run | cores | owed calls that failed | saved; back; in doubt; settled |
+|---|---|---|---|---|
+| 8e86f8b6 | `quick-couriers` | 13, at a load of 100 | **19** of 16,699. In a bridged cut, a flight kept points for a leader that it could not reach. That is mended. One row of totals lacked a mark that the manual does not give. | 24,697; 4,608; 320; 123 |
+| 5b6b6688 | `couriers` | 14 for three runs | None of 15,949 | 22,680; 2,115; 321; 255 |
+| 5b6b6688 | `quick-couriers` | The same | **1** of 15,958: a correction whose carrier was cut off | 32,058; 3,562; 389; 98 |
+| 5b6b6688 | `large` | The same | **1** of 15,986, likewise | 35,813; 4,135; 75; 43 |
+| 5b6b6688 | `gateway` | The same, 95% busy | **2,338** of 41,472, reads too, from before the first fault. Thirteen refusals were slow. | 55,388; 9,522; 4,666; 3,214 |
+| 5b6b6688 | `gateway`, with the adapted checker | 7, 95% busy | **858** of 43,215, reads too, and 183 more corrections that are excused. Ten refusals were slow. | 57,341; 9,844; 2,658; 2,134 |
+| 0.6.0 | The same, beside it | 7 others, as busy | **749** of 42,363, and 17 slow refusals | |
+| 5b6b6688 | The upgrade and its way back, gathered | The same 14 | None of 55,947 | 56,002; 606; 139; 10 |
+| 5b6b6688 | The same, with couriers | The same 14 | None of 54,383 | 28,272; 454; none at the end; 101 |
+
+The two single failures are the relay's accepted cost. The checker [has since been told of it](../experiments/adapted-checks/README.md#version-7), and finds both records clean. Before `finish`, nodes of both releases took offers by ticket.
+
+**`gateway` has not passed with the relay.** Both releases filled their cores as they grew to 340 ranges, and both then failed many calls. Its failures were not traced one by one.
+In its first four faults, 234 calls failed with the relay and 47 with 0.6.0, counting those that were not owed. The accepted cost is common under this load, in which most scattered writes correct something.
+
 ## The whole suite
 
 | commit | result |

@@ -8,4 +8,6 @@
 
 **Fix.** Once look-ups of a stretch of time have cost as much as one pass over it, the pass puts its points in a hash table (`store/lookups.go`). [Adds at the leader](../adds-at-the-leader.md) has the figures.
 
+**What is left.** On the same servers, with two of them just restarted, 1,176 of about 23,000 batches then failed their one try, against 6,300 to 18,000 before. That was one run, with no profile, so the cause is not known.
+
 **Test.** `TestAReplayIsComparedByTablesUntilThoseAreOutOfDate`. With no tables, all its 1,200 pieces are looked for in the files.
