@@ -76,6 +76,25 @@ func TestAnOverdueMeterIsEstimatedInTheBucketsThatHaveEnded(t *testing.T) {
 	})
 }
 
+// Its row of the day has only ten minutes, and that figure falls once the hold has run out.
+func TestAnOverdueMeterIsEstimatedInAWindowThatHasEnded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, c := startUniqueOnVirtualTime(t)
+		must(t, c.DeclareChannel(t.Context(), quarterlyLoad))
+		at := time.Now().Truncate(oneDay).Add(30 * time.Hour)
+		f.loadQuarters("1", at, -200, 0)
+		q := totalOfFeeder("1")
+		q.From, q.To, q.Every = at.Add(-5*time.Minute), at.Add(5*time.Minute), oneDay
+		for i, want := range []string{"10, 0 estimated", "10, 1 estimated", "5, 0 estimated"} {
+			since := []time.Duration{time.Second, 10 * time.Minute, 20 * time.Minute}[i] // the first is a window until now
+			time.Sleep(time.Until(q.To.Add(since)))
+			if rows := totalRows(t, c, q); len(rows) != 1 || fmt.Sprintf("%.4g, %d estimated", rows[0].Sum, rows[0].Estimated) != want {
+				t.Errorf("%v after the window it has %+v, want %s", since, rows, want)
+			}
+		}
+	})
+}
+
 // A keeper of the earlier program would give the other figure.
 func TestAHoldLapsesOnlyFromVersion7(t *testing.T) {
 	for version, want := range map[format.Version]string{6: "[-1:10 0:10 1:5]", 7: "[-1:10]"} {

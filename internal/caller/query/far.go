@@ -3,7 +3,6 @@ package query
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"meterline/internal/caller/read"
 	"meterline/internal/points/digest"
@@ -36,9 +35,6 @@ type farSearch struct {
 	brief []keys.Series
 }
 
-// clockSlack is how far apart sound clocks may seem, with all that Host.Present allows for timers.
-const clockSlack = int64(3 * time.Second)
-
 // setPresent ends a total of loads at the time that most clocks tell. They may be the wrong ones.
 func (r *run) setPresent(total *read.Request) error {
 	if r.whole != nil {
@@ -48,9 +44,9 @@ func (r *run) setPresent(total *read.Request) error {
 	own := r.host.TimeOfDay()
 	now, latest, err := r.host.Present(r.ctx)
 	w := &total.Digest.Window
-	w.Now, total.PresentInDoubt = now, max(own-now, latest-now, r.host.Dissent()) > clockSlack
+	w.Now, total.PresentInDoubt = now, max(own-now, latest-now, r.host.Dissent()) > digest.ClockSlack
 	// A present before the window leaves no row to mark. Whoever asks from a time until now says that it has come.
-	if total.PresentInDoubt && w.From >= now || w.To == keys.MaxTime && w.From > now+clockSlack {
+	if total.PresentInDoubt && w.From >= now || w.To == keys.MaxTime && w.From > now+digest.ClockSlack {
 		w.Now, _ = total.Digest.Horizon() // so every reading holds in full, as an estimate
 	}
 	return err

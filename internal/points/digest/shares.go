@@ -136,6 +136,11 @@ func (s *Spec) counted(time int64, h cadence.Hold) (_ cadence.Hold, due int64) {
 	return h, lapsed.End
 }
 
+// hasEnded reports whether a bucket's part of the window lies in the past. A window that ends within ClockSlack of the present is one until now.
+func (w *Window) hasEnded(b *Bucket) bool {
+	return b.End <= w.Now || w.To < timeline.Before(w.Now, uint64(ClockSlack))
+}
+
 // AddHold takes a reading of a load. If it or the next is dated after the present, then either that or the clocks are wrong.
 // So from the present on its hold is an estimate, even where it adds nothing.
 // While the next is overdue, the meter may be on another feeder. That marks a bucket once it has ended: the current one nearly always has late readings.
@@ -154,7 +159,7 @@ func (s *Spreader) AddHold(time int64, value float64, h cadence.Hold) {
 			share := s.of(b)
 			share.addHeld(value, held)
 			share.Reported, share.Doubtful = share.Reported || t == time || end >= b.to, share.Doubtful || h.Doubtful
-			share.Estimated = share.Estimated || min(end, b.to) > h.GuessedFrom(time) || min(end, b.to) > due && b.End <= w.Now
+			share.Estimated = share.Estimated || min(end, b.to) > h.GuessedFrom(time) || min(end, b.to) > due && w.hasEnded(b)
 		}
 		if min(marked, b.End) > w.Now {
 			share := s.of(b)

@@ -241,6 +241,9 @@ func (g Group) Of(series keys.Series) keys.Series {
 	return series
 }
 
+// ClockSlack is how far apart sound clocks may seem, with all that a caller allows for its timers.
+const ClockSlack = int64(3 * time.Second)
+
 // Window is the times From <= t < To that a total describes.
 type Window struct {
 	From, To int64
