@@ -28,3 +28,4 @@ A record that 0.6.0 spared outlasts its meter if its printed readings were corre
 
 **Tests.** `TestADeleteLeavesAnotherFeedersExchangeThatHasLostAllItsReadings`, `TestAnExchangeOutlastsARefilingThatShiftsItsValues` and `TestADeletedFeedersExchangeLeavesItsNamesakeMeasured` fail without the fixes.
 `TestTwoDeletesAtOnceLeaveNoExchangeOfAnErasedMeter`, `TestAnUnnotedExchangeGoesWithTheReadingsThatHaveItsPrints` and `TestReadingsThatAreRefiledWithSmallCorrectionsKeepTheirExchange` hold what must not change.
+`TestKnownBugAShiftedRefilingWithNoBreakLosesItsExchange` and `TestKnownBugADeletedFeedersExchangeMarksANamesakesPlausibleStep` show the two that remain.

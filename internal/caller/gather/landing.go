@@ -29,8 +29,10 @@ type ending struct {
 func (f *flight) noteEnded(p *write.Piece, result *protocol.WriteResult, maybeSaved bool) {
 	answered := result != nil && result.Fault.Code == protocol.OK
 	for i := p.From; i < p.To; i++ {
-		place := &f.places[i]
-		place.open, place.unheard = place.open-1, place.unheard || maybeSaved && !answered
+		f.places[i].open--
+	}
+	if maybeSaved && !answered {
+		f.noteUnheard(p, result)
 	}
 	if !answered || f.roll != nil {
 		return
@@ -67,6 +69,19 @@ func (f *flight) noteEnded(p *write.Piece, result *protocol.WriteResult, maybeSa
 	for i, position := range f.series(p) {
 		if _, found := slices.BinarySearch(leftOut, position); !found {
 			land(i)
+		}
+	}
+}
+
+// noteUnheard puts a piece's points in doubt, but for those that its leader had left out when it lost the lead.
+func (f *flight) noteUnheard(p *write.Piece, result *protocol.WriteResult) {
+	var added protocol.Added
+	if result != nil {
+		added, _ = result.Added.Get()
+	}
+	for i, position := range f.series(p) {
+		if _, leftOut := slices.BinarySearch(added.Back, position); !leftOut {
+			f.places[i].unheard = true
 		}
 	}
 }

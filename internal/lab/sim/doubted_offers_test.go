@@ -12,6 +12,9 @@ import (
 	"meterline/internal/caller/gather"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
+	"meterline/internal/lab/knownbug"
+	"meterline/internal/node/replica"
+	"meterline/internal/points/batch"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -33,6 +36,10 @@ var senderBugs = []plantedBug{
 	{
 		name: "only add a write's points that were never in doubt", file: "caller/write/doubt.go", old: "r.doubt, r.parts = parts[0].Doubt,",
 		new: "if BUG {\nparts[0].Doubt = max(parts[0].Doubt, r.doubt)\n}\nr.doubt, r.parts = parts[0].Doubt,", story: "TestADoubtInOneSpanStopsNoCorrectionInAnother",
+	},
+	{
+		name: "doubt what a leader has left out", file: "caller/gather/landing.go", old: "position); !leftOut {",
+		new: "position); BUG || !leftOut {", story: "TestAHandOverLeavesNoCorrectionInDoubt",
 	},
 	{
 		name: "take each share in doubt to its ranges", file: "caller/gather/offer.go", old: "own.failed++; !sh.HasCourier() ||",
@@ -194,6 +201,108 @@ func TestADoubtInOneSpanStopsNoCorrectionInAnother(t *testing.T) {
 		}
 		w.complain(w.write(c, slices.Concat(fresh, corrected)))
 		w.readOften()
+	})
+}
+
+// The first reading is in doubt, and the second is not. Both come under a feeder meanwhile, and only the second with another value.
+func TestKnownBugACorrectionThatIsRefiledBesideAPointInDoubtEndsUnknown(t *testing.T) {
+	t.Parallel()
+	refile := func(corrects bool) error {
+		return symptomOf(t, calm, func(w *world) error {
+			j := w.newJoiners(declared.IDsUndeclared)
+			doubted, other := j.point("", 0, 1), j.point("", 1, 1)
+			w.cutPlansAt(keys.Meter("", other.Meter).Start)
+			w.beginGathering()
+			j.mustWrite(j.point("", 0, 0), j.point("", 1, 0))
+			c, offers := w.newClient(), map[bool]*exchange{}
+			c.timeout, c.carry = time.Minute, func(addr string, x *exchange) {
+				x.addr, offers[itemsOf(x.method, x.request)[0].Request.Span.Contains(doubted.key())] = addr, x
+			}
+			var outcome error
+			ended := false
+			j.write(c, []point{doubted, other}, func(err error) { outcome, ended = err, true })
+			w.until("both are offered", func() bool { return len(offers) == 2 })
+			c.carry, c.within, w.scattered = nil, func(func()) {}, 0
+			first := j.book.values - 2
+			j.mustWriteBatch(func(points *batch.Builder) {
+				points.Add([]byte(j.point("20", 0, 1).Key()), doubted.time, first)
+				points.Add([]byte(j.point("20", 1, 1).Key()), other.time, map[bool]float64{false: first + 1, true: -1}[corrects])
+			})
+			c.within = nil
+			offers[true].broken(route.Broken)
+			w.call(offers[false].addr, offers[false])
+			if w.until("the write ends", func() bool { return ended }); !leftInDoubt(outcome) {
+				w.complain(outcome)
+			}
+			return outcome
+		})
+	}
+	must(t, refile(false))
+	knownbug.Shows(t, refile(true))
+}
+
+// The entry with the write's new readings is on only two disks when the lead is passed on.
+func TestAHandOverLeavesNoCorrectionInDoubt(t *testing.T) {
+	byRelay.gatheredAndCarried(t, func(w *world) {
+		old := w.spread()
+		w.complain(w.write(w.newClient(), old))
+		w.runFor(3 * time.Second) // for any earlier hand-over to be forgotten
+		r, unknown := w.settled(pointsRange), false
+		w.weather.intercept = func(_ *machine, x *exchange) bool {
+			if !isGathered(x) {
+				return false
+			}
+			deliver := x.deliver
+			w.weather.intercept, x.deliver = nil, func(frame []byte, report flow.Report) {
+				unknown = !concludes(routetest.Decode[protocol.WriteReply](frame))
+				deliver(frame, report)
+			}
+			for _, m := range append(r.witnesses, r.keepers[1]) {
+				m.stalledUntil = w.now + 100*time.Millisecond
+			}
+			w.after(30*time.Millisecond, func() {
+				r.order(func(led *replica.LedRange) bool { return led.Transfer(r.seatOf(r.keepers[0])) })
+			})
+			return false
+		}
+		if w.complain(w.write(w.newClient(), append(w.spread()[1:], old[0]))); !unknown {
+			w.failf("the story is stuck before a leader leaves a piece unknown")
+		}
+		w.readOften()
+	})
+}
+
+// No machine fails, so each write is owed its outcome, though it has a correction beside its new readings.
+func TestScatteredCorrectionsEndKnownWhileRangesSplitMoveAndChangeLeaders(t *testing.T) {
+	byRelay.gatheredAndCarried(t, func(w *world) {
+		until, busy := w.now+4*time.Second, 0
+		for writer := range 4 {
+			c, last := w.newClient(), []point(nil)
+			var write func(error)
+			write = func(err error) {
+				if w.complain(err); w.now > until {
+					busy--
+					return
+				}
+				fresh := w.spread()
+				for i := range fresh {
+					fresh[i].Channel = fmt.Sprint("of ", writer)
+				}
+				points := slices.Concat(fresh, last)
+				last = fresh[:1]
+				w.after(w.upTo(100*time.Millisecond), func() { c.write(points, write) })
+			}
+			busy++
+			write(nil)
+		}
+		for w.now < until {
+			stirRanges(w)
+			w.runFor(50 * time.Millisecond)
+		}
+		if w.until("all have ended", func() bool { return busy == 0 }); w.counts["forced split"] == 0 {
+			w.failf("the story is stuck before a range splits")
+		}
+		w.complain(w.read())
 	})
 }
 

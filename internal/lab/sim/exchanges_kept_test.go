@@ -9,6 +9,7 @@ import (
 	"time"
 
 	exchanges "meterline/internal/caller/exchange"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
@@ -226,6 +227,24 @@ func TestAnExchangeOutlastsARefilingThatShiftsItsValues(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The register goes on across its exchange, and is refiled with an offset. A namesake could have the same readings.
+func TestKnownBugAShiftedRefilingWithNoBreakLosesItsExchange(t *testing.T) {
+	t.Parallel()
+	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
+		j, a := w.newJoiners(declared.IDsUndeclared), &analyst{w: w, client: w.newClient()}
+		refile := func(meter int, shift float64) error {
+			s := swapped{j, w.newClient(), j.point("", meter, 0).Series}
+			s.send("20", daily{-2: 100, -1: 101, 1: 102, 2: 103})
+			s.declareFor("20")
+			s.send("30", daily{-2: 100 + shift, -1: 101 + shift, 1: 102 + shift, 2: 103 + shift})
+			s.delete("20")
+			return a.checkExchange(s.name)
+		}
+		w.complain(refile(0, 0))
+		return refile(1, 9000)
+	}))
 }
 
 // The two deletes run at once, and the first is held up at each of its calls. The readings have been corrected, so no prints match.

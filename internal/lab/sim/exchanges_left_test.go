@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"meterline/internal/lab/knownbug"
+	"meterline/internal/points/declared"
 	"meterline/internal/points/plan"
 )
 
@@ -54,6 +56,21 @@ func TestADeletedFeedersExchangeLeavesItsNamesakeMeasured(t *testing.T) {
 			s.delete("30")
 		}
 	})
+}
+
+// The namesake's step comes after the delete, and could have passed through the exchange's two readings.
+func TestKnownBugADeletedFeedersExchangeMarksANamesakesPlausibleStep(t *testing.T) {
+	t.Parallel()
+	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
+		j, a := w.newJoiners(declared.IDsUndeclared), &analyst{w: w, client: w.newClient()}
+		s := swapped{j, w.newClient(), j.point("", 1, 0).Series}
+		s.send("20", daily{-2: 100, -1: 101, 1: 102, 2: 103})
+		s.declareFor("20")
+		s.send("30", daily{-2: 10, -1: 60})
+		s.delete("20")
+		s.send("30", daily{1: 160, 2: 210})
+		return a.checkWeek(s, "30", 200)
+	}))
 }
 
 // They contradict the deleted ones, as a namesake's would.

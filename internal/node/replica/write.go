@@ -442,18 +442,24 @@ func (s *seat) abandonWrites(q *writeQueue, refusal protocol.Fault) {
 	unknown.Code = protocol.Unknown
 	for _, p := range q.proposed {
 		for i := range p.writes {
-			p.writes[i].answerEarly(unknown)
+			s.answerEarly(&p.writes[i], unknown)
 		}
 	}
 	q.queued, q.queuedBytes = nil, 0
 }
 
 // answerEarly lets the caller and its memory go, and leaves the write fit to be applied.
-func (w *Write) answerEarly(fault protocol.Fault) {
-	if !w.answered {
-		w.Batch, w.own, w.answered = slices.Clone(w.Batch), slices.Clone(w.own), true
-		w.Done(protocol.WriteResult{Fault: fault})
+func (s *seat) answerEarly(w *Write, fault protocol.Fault) {
+	if w.answered {
+		return
 	}
+	w.Batch, w.own, w.answered = slices.Clone(w.Batch), slices.Clone(w.own), true
+	result := protocol.WriteResult{Fault: fault}
+	// A correction that was in doubt would end its write as unknown, though the lead may only have been passed on.
+	if w.isGathered() {
+		_ = result.Added.Set(s.state, protocol.Added{Back: union(w.Adds.back, w.Adds.Unregistered)}) // markAdds has checked the version
+	}
+	w.Done(result)
 }
 
 func (s *seat) majorityProblem() string {

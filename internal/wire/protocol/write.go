@@ -170,7 +170,7 @@ type WriteResult struct {
 
 // Added is what became of adds. With OK, all of a gatherer's series are saved but those in Back and Unregistered, which may be all.
 type Added struct {
-	// Back has the ascending positions of the series that only their senders may write.
+	// Back has the ascending positions of the series that only their senders may write. With Unknown, it has all that this attempt has surely not saved.
 	Back []uint32
 	// Era is, with OldEra, the least that would pass. With OK it is the range's fence.
 	Era whereabouts.Stamp
