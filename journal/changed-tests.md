@@ -719,3 +719,41 @@ Another model, which wrote none of them, read the six files that lost a line.
 | `TestQuestionsOfAnOutageWhileNodesFail` | As strict. The dark meters' share follows the manual's hold of one interval, and is still exact. |
 | `TestRangesComeToFollowADeclarationThatNeverReachedThem` | As strict for its subject: the copy must be there first, and then go. It now has the same value, since one with another value is disputed and no longer dropped. `TestNoDeclarationDropsAValue` covers values that differ. |
 | The loads that are given up, in `attributes_races_test.go` | **Weaker, and restored.** The wait after a delivery was raised from 0.3 s to 2 s after a failure. A check does need that, but the wait also ran in the middle of a delete, so late entries could no longer land during its later steps. Only the checks now wait. |
+
+## Since b053692f: the relay
+
+A model that wrote none of these changes read every changed test file, and the simulator's checkers. Those not named followed a new name, site or signature, or gained cases. Its own repairs below have had no second reader.
+
+### Weaker, and restored
+
+| test | why | now |
+|---|---|---|
+| `TestAColdStartEndsThoughNoWriteHasTimeForASequel` | **Loosened twice after seeds failed.** On the relay a try could offer to any number of gatherers, and write its points directly. | A try reaches no range, and has one offer that is not refused. Its repeats have the same values, as a collector's do: new ones made each a correction. The product passes. |
+| `TestAWindowByMeterHoldsFewMetersAfterAnyJoin` | The known bug's bound of four times an inner join had gained 3.2 MB, which doubled it. | Four times. The worst join holds 3.4 times. |
+| `TestAWideCopyTakesNewAndLateReadingsThroughFaults` | **Its shape was changed after seeds failed,** so that it no longer met the plain fills that are now usual. | It runs with both. With plain fills the copy's bytes must change, but may shrink. Every answer is judged alike. |
+| `TestAGathererThatReachesARangeRecallsForItsSenders` | On the relay nothing showed that the story's call was ever broken. | It must be. |
+| The excuse for a write in doubt | A gatherer with one cut link counted as failed, though it had given every point an outcome. And nothing required an outcome while leads were passed on with no failure. | Only a call that was left unanswered or in doubt counts. The new story for the second [found a bug](bugs/a-hand-over-left-corrections-in-doubt.md). |
+
+### Weaker only by the accepted cost
+
+A scattered write may end as unknown if a carrier failed, and one of its points then has another value or was deleted. Scattered corrections go directly.
+
+| test | verdict |
+|---|---|
+| The check of service | It needs both conditions, by the simulator's own records, and the third try must succeed. A write that is itself a correction counts, and nearly all of this check's are. That is the widest reading of the cost, but the design as accepted had it. An earlier delete is not excused. |
+| `TestAWriteThatHearsNothingOfItsWaveTakesEffectOnce` | It must be unknown after a correction or delete of its own points, and succeed otherwise. Reads are judged as before. |
+| `TestAnOfferThatIsRepeatedByAnotherCourierTakesEffectOnce` | Its points are corrected, so it may be unknown, and may call the range. |
+| The promises | They give up that case and no other. Three wider ones are known bugs with tests, and a fourth is inferred. |
+
+### As strict
+
+| test | why |
+|---|---|
+| Late copies of a piece, in `replayLater` | **Changed after a seed showed a refused write,** and rightly. It replayed series that a leader had refused, where before no refused piece was replayed. Nothing real delivers one call twice: the transport repeats no write, a seat passes a piece on once and answers Unknown if it hears nothing, and a hedge is an attempt of its own, whose points are in doubt until it is answered. A delayed first delivery is still simulated. |
+| `TestALeaderCutsARangeWhereAnotherKeeperIsRead` | **It reads for 5 s in place of 3, after seeds failed.** The test was wrong: at b053692f, before any of these changes, it fails in 7 of 150 seeds. Its rate and limits are the same, and no promise says how soon a leader knows. |
+| Stories of gathering | Each runs unchanged at version 6. Those of tickets, spares, receipts and an influx run only there, as their subject is gone. Two counts are lower on the relay, which is stricter. |
+| The storms | As many seeds run on each path, and must reach each fate of an add. Those of tickets play anew. |
+| Silent gatherers | Stricter: machines also pause on trips with points. |
+| The known bugs of a split, false zeros, numbered folders and two of exchanges | Each keeps its case, and now requires the right answer. |
+| The mock fleet of SQL | It now filters, and gives stepped rows by key, as keepers do. |
+| The history checker's `unmarked-overdue` | It follows [a stricter product](bugs/an-ended-window-hid-an-overdue-reading.md), and spares only a window that ended within 3 s. |

@@ -308,6 +308,14 @@ func (c *client) drawPoints() []point {
 	return points
 }
 
+func (a attempt) builder() *batch.Builder {
+	builder := new(batch.Builder)
+	for i, p := range a.points {
+		builder.Add([]byte(p.Key()), p.time, a.values[i])
+	}
+	return builder
+}
+
 func (c *client) write(points []point, then func(error)) {
 	w := c.w
 	if points = slices.Clone(points); w.unique {
@@ -317,12 +325,8 @@ func (c *client) write(points []point, then func(error)) {
 		}
 	}
 	attempt := w.ledger.begin(points)
-	var builder batch.Builder
-	for i, p := range attempt.points {
-		builder.Add([]byte(p.Key()), p.time, attempt.values[i])
-	}
 	timeout := cmp.Or(c.timeout, writeTimeout)
-	op := c.router.Write(c, &builder, timeout)
+	op := c.router.Write(c, attempt.builder(), timeout)
 	// The ledger has no reading both with a feeder and with none.
 	passChecks := func() {
 		for _, check := range op.TakeChecks() {

@@ -267,7 +267,7 @@ func TestAGathererThatReachesARangeRecallsForItsSenders(t *testing.T) {
 			x.later(func() { x.broken(route.Broken) })
 			return true
 		}
-		if w.complain(w.write(w.newClient(), w.readingOf("1", "77"))); w.usesTickets() && w.counts["offers in doubt"] == 0 {
+		if w.complain(w.write(w.newClient(), w.readingOf("1", "77"))); !broken || w.usesTickets() && w.counts["offers in doubt"] == 0 {
 			w.failf("the story is stuck before an offer is doubted")
 		}
 		w.readOften()

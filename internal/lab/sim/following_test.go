@@ -71,8 +71,13 @@ func TestACopyOutlastsSplitsMovesAndItsKeepers(t *testing.T) {
 
 // Each series is long enough to have older points, which it hands on to, and which are corrected, while its copy is flat throughout.
 func TestAWideCopyTakesNewAndLateReadingsThroughFaults(t *testing.T) {
-	// An excerpt joins this shape's tiny blocks, which would take more memory than their flat points.
-	tellShaped(t, func(w *world) { calm(w); w.shape.store.ChangeBytes, w.shape.store.ShareAfter = 0, 1 }, func(w *world) {
+	t.Parallel()
+	t.Run("from excerpts", func(t *testing.T) { tellOfWideCopies(t, 1) })
+	t.Run("from plain scans", func(t *testing.T) { tellOfWideCopies(t, 0) })
+}
+
+func tellOfWideCopies(t *testing.T, shareAfter int) {
+	tellShaped(t, func(w *world) { calm(w); w.shape.store.ChangeBytes, w.shape.store.ShareAfter = 0, shareAfter }, func(w *world) {
 		var old []point
 		writeRounds := func(rounds int) {
 			var points []point
@@ -93,7 +98,8 @@ func TestAWideCopyTakesNewAndLateReadingsThroughFaults(t *testing.T) {
 		for range 6 {
 			v.requireCopies()
 		}
-		if wide := v.follower.Stats().Bytes; wide <= narrow {
+		// Unless an excerpt has joined them, this shape's tiny blocks may take more memory than their flat points.
+		if wide := v.follower.Stats().Bytes; wide == narrow || wide < narrow && shareAfter == 1 {
 			w.failf("the copies took %d bytes, and after their deep reads %d", narrow, wide)
 		}
 		for _, event := range []func(r *target){

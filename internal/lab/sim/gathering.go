@@ -83,7 +83,15 @@ func (m *machine) takeGather(x *exchange) {
 	if strangers := gatherer.Strangers(parcel); len(strangers) > 0 {
 		gatherer.Meet(m.node.GatherersAmong(strangers))
 	}
-	take := func(item *protocol.ParcelItem, answer func(*protocol.GatherReply)) {
+	open := len(parcel.Items)
+	take := func(item *protocol.ParcelItem, send func(*protocol.GatherReply)) {
+		answer := func(reply *protocol.GatherReply) {
+			if !slices.ContainsFunc(reply.Unsaved, func(s protocol.Stretch) bool { return s.Fate == protocol.Doubted }) {
+				open--
+			}
+			x.concluded = open == 0
+			send(reply)
+		}
 		if m.node.CutOff() {
 			answer(gather.RefuseAsCutOff(item))
 			return

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"meterline/internal/base/flow"
 	"meterline/internal/caller/gather"
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
@@ -158,42 +159,73 @@ func TestAKeptRegistrationLapsesWithALossInTheDirectory(t *testing.T) {
 	})
 }
 
+// clientOfOneOffer reaches no range, and has one offer for each span. With no ticket to ask for, one that a courier refuses does not count.
+func (w *world) clientOfOneOffer() *client {
+	c, offered := w.newClient(), map[keys.Span]bool{}
+	c.detains = func(call *route.Call) bool {
+		items := slices.DeleteFunc(itemsOf(call.Method, call.Request), func(item protocol.ParcelItem) bool { return !offersPoints(&item.Request) })
+		if call.Method == protocol.MethodWrite || slices.ContainsFunc(items, func(item protocol.ParcelItem) bool { return offered[item.Request.Span] }) {
+			return true
+		}
+		for _, item := range items {
+			offered[item.Request.Span] = true
+		}
+		return false
+	}
+	c.carry = func(addr string, x *exchange) {
+		if deliver := x.deliver; x.method == protocol.MethodParcel && !w.usesTickets() {
+			x.deliver = func(frame []byte, report flow.Report) {
+				for _, answer := range routetest.Decode[protocol.ParcelReply](frame).Answers {
+					if answer.Reply.Fault.Code != protocol.OK {
+						delete(offered, itemsOf(x.method, x.request)[answer.Item].Request.Span)
+					}
+				}
+				deliver(frame, report)
+			}
+		}
+		w.call(addr, x)
+	}
+	return c
+}
+
+// repeater returns a write that has the same values at each try. The ledger takes them all for one.
+func (w *world) repeater(points []point) func(*client, func(error)) {
+	attempt := w.ledger.begin(points)
+	return func(c *client, then func(error)) {
+		op := c.router.Write(c, attempt.builder(), writeTimeout)
+		c.run(op, writeTimeout, func() {}, func() {
+			if op.Err() == nil {
+				w.ledger.end(attempt)
+				w.ledger.acknowledge(attempt)
+			}
+			then(op.Err())
+		})
+	}
+}
+
 // No try gets as far as a sequel, and machines fail meanwhile. Each batch must still be saved, and its meters found by their ids.
 func TestAColdStartEndsThoughNoWriteHasTimeForASequel(t *testing.T) {
 	bothPaths.gatheredAndCarried(t, func(w *world) {
 		const batches, size = 6, 5
 		var meters []string
 		unsaved := batches
-		var collect func(points []point)
-		collect = func(points []point) {
-			c := w.newClient()
-			// With no ticket to ask for, only an offer can find that a gatherer is ruled out. The next is then no sequel.
-			spot := func(item protocol.ParcelItem) string {
-				if w.usesTickets() {
-					item.To = ""
-				}
-				return fmt.Sprint(item.Request.Span, item.To)
+		collect := func(points []point) {
+			// A relay would leave new values to their sender as corrections, so its tries have the same ones, as a collector's do.
+			write := func(c *client, then func(error)) { c.write(points, then) }
+			if !w.usesTickets() {
+				write = w.repeater(points)
 			}
-			offered := map[string]bool{}
-			c.detains = func(call *route.Call) bool {
-				items := slices.DeleteFunc(itemsOf(call.Method, call.Request), func(item protocol.ParcelItem) bool { return !offersPoints(&item.Request) })
-				// Each of the simulator's tries has new values, which a relay leaves to their sender if it has saved the last. That must need no registration.
-				direct := call.Method == protocol.MethodWrite && (w.usesTickets() || routetest.Decode[protocol.WriteRequest](call.Request).Pieces[0].Range != pointsRange)
-				if direct || slices.ContainsFunc(items, func(item protocol.ParcelItem) bool { return offered[spot(item)] }) {
-					return true
-				}
-				for _, item := range items {
-					offered[spot(item)] = true
-				}
-				return false
+			var try func()
+			try = func() {
+				write(w.clientOfOneOffer(), func(err error) {
+					if err == nil {
+						unsaved--
+					} else {
+						w.after(time.Second, try)
+					}
+				})
 			}
-			c.write(points, func(err error) {
-				if err == nil {
-					unsaved--
-				} else {
-					w.after(time.Second, func() { collect(points) })
-				}
-			})
+			try()
 		}
 		for batch := range batches {
 			var points []point

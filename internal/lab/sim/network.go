@@ -114,7 +114,7 @@ type exchange struct {
 	busy              func(retryAfter time.Duration)
 	fail              func(route.Failure)
 	closed, straggles bool
-	// concluded says that a leader has given every piece an outcome.
+	// concluded says that a leader has given every piece an outcome, or a gatherer every point.
 	concluded bool
 	// arrives keeps the frames in order.
 	arrives time.Duration

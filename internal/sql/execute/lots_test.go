@@ -25,7 +25,7 @@ func TestAWindowByMeterHoldsFewMetersAfterAnyJoin(t *testing.T) {
 	}
 	inner := peakFrom(periodList + " join # r using (meter)")
 	for _, source := range joinsByMeter {
-		if peak := peakFrom(source); peak > 4*inner+fewFiltered*100 {
+		if peak := peakFrom(source); peak > 4*inner {
 			t.Errorf("%s held %d bytes, and an inner join %d", source, peak, inner)
 		}
 	}
