@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"meterline/client"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/plan"
 )
@@ -65,18 +64,16 @@ func TestZerosFromAMetersFirstReadingAreTheSameInEveryWindow(t *testing.T) {
 	}
 }
 
-// It reads too low for three days and then zero for twelve. Only its return, 14 days after the day that is asked for, shows both to be false.
-func TestKnownBugAChainOfFaultsIsExplainedOnlyInALongWindow(t *testing.T) {
-	ask := func(zeros int) error {
+// It reads too low for three days, and then zero for weeks. Only its return shows both to be false.
+func TestAChainOfFaultsIsExplainedInEveryWindow(t *testing.T) {
+	for _, zeros := range []int{6, 12, 70} {
 		s, c := newDistrict(t, 0, 500*oneDay)
 		s.addHours("1", 0, 16, inUse)
 		s.addHours("1", 16, 19, func(hour int) int { return inUse(hour) - 2500 })
 		s.addHours("1", 19, 19+zeros, atZero)
-		s.addHours("1", 19+zeros, 50, inUse)
-		return s.differsOnDay(t, c, 17)
+		s.addHours("1", 19+zeros, 99, inUse)
+		must(t, s.differsOnDay(t, c, 17))
 	}
-	must(t, ask(6))
-	knownbug.Shows(t, ask(12))
 }
 
 func TestZerosThatAreKnownToBeTrueAreMeasured(t *testing.T) {
@@ -117,7 +114,8 @@ func TestAFallIsExplainedByTheSameReadingsInEveryWindow(t *testing.T) {
 }
 
 // addFaulty has 60 days of a register that is replaced, rolls over, and reads zero or wrongly for days. It may move.
-func (s *district) addFaulty(meter string) {
+// With atFaults it does so whenever a fault begins or ends.
+func (s *district) addFaulty(meter string, atFaults bool) {
 	perDay := oneOf(s, 1, 4, 24)
 	value, rate, bursts := math.Round(s.Float64()*90_000), oneOf(s, 0.5, 10, 200)/float64(perDay), oneOf(s, 1, 8)
 	feeder, moves, faults, falseFor, off := 1, s.IntN(2), 1+s.IntN(4), 0, 0.0
@@ -125,7 +123,11 @@ func (s *district) addFaulty(meter string) {
 		if s.IntN(bursts) == 0 {
 			value = math.Mod(value+2*rate*float64(bursts)*s.Float64(), 1e5)
 		}
-		if s.IntN(60*perDay) < faults {
+		faulty := s.IntN(60*perDay) < faults
+		if atFaults && (faulty || falseFor == 0 && k > 0) {
+			feeder++
+		}
+		if faulty {
 			switch s.IntN(5) {
 			case 0:
 				value = 0
@@ -149,12 +151,21 @@ func (s *district) addFaulty(meter string) {
 
 // Guesses may differ.
 func TestAFaultyRegistersDayThatIsMeasuredInOneWindowIsTheSameInAll(t *testing.T) {
+	compareFaultyDays(t, false)
+}
+
+func TestAFallAtAChangeOfFeederIsTheSameInEveryWindow(t *testing.T) { compareFaultyDays(t, true) }
+
+func compareFaultyDays(t *testing.T, movesAtFaults bool) {
 	for seed := range *fallSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
+			if movesAtFaults {
+				seed = 5*seed + 1 // those have unique ids
+			}
 			s, c := newDistrict(t, seed, 500*oneDay)
 			for _, meter := range []string{"6", "7", "8", "9"} {
-				s.addFaulty(meter)
+				s.addFaulty(meter, movesAtFaults)
 			}
 			s.split()
 			p := increasePlans[oneOf(s, "each meter", "meters")]

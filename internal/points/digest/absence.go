@@ -1,6 +1,7 @@
 package digest
 
 import (
+	"math"
 	"slices"
 
 	"meterline/internal/points/cadence"
@@ -19,6 +20,9 @@ const (
 	strayReach = 4
 	// ClashShare says that two feeders have two meters if more than that part of the steps between them clash. One clash is a replaced meter.
 	ClashShare = 3
+	// Two rises are the same if they differ by no more than a sameRise of their registers, which is how float32 rounds.
+	// It takes leastSizes different ones to tell a copy from a namesake with a like, steady load.
+	sameRise, leastSizes = 0x1p-22, 3
 	// Changeover is how long a meter that moves may be filed under both feeders, or neither.
 	Changeover = int64(cadence.LongestInterval)
 )
@@ -85,7 +89,7 @@ func (e *Elsewhere) hasBetween(from, to int64) bool {
 		return true
 	}
 	for _, p := range e.readings {
-		if len(p.Between(from+1, to).Times) > 0 {
+		if len(p.Between(from+1, to).Times) > 0 || mirrors(p, run.Reading{Time: from}, run.Reading{Time: to}) {
 			return true
 		}
 	}
@@ -107,6 +111,7 @@ func (e *Elsewhere) claim(own run.Points, i int, v estimator.Verdict) (rest esti
 		if slices.Contains(e.Billed, e.feeders[k]) && !mirrors(other, from, to) && spans(other, from, to) {
 			return estimator.UnknownGrowth, true
 		}
+		v.Estimated = v.Estimated || mirrors(other, from, to) && !copies(other, from, to) && shadows(other, near)
 		switch n := fitting(other.Between(from.Time+1, to.Time), from, to, v); {
 		case n == 0:
 		case !silent && e.Named && strays(other, from, to):
@@ -184,6 +189,27 @@ func spans(other run.Points, from, to run.Reading) bool {
 func mirrors(other run.Points, from, to run.Reading) bool {
 	times := other.Between(from.Time, to.Time+1).Times
 	return len(times) > 1 && times[0] == from.Time && times[len(times)-1] == to.Time
+}
+
+// shadows reports whether a feeder has nearly all the rises of own, wherever it has both their ends. It is then a copy that is off, and has them in its figures too.
+func shadows(other, own run.Points) bool {
+	var sizes []float64
+	same, shared := 0, 0
+	for i := range len(own.Times) - 1 {
+		p := other.Between(own.Times[i], own.Times[i+1]+1)
+		if !mirrors(p, own.At(i), own.At(i+1)) {
+			continue
+		}
+		last := p.Values[len(p.Values)-1]
+		rise, slack := own.Values[i+1]-own.Values[i], sameRise*max(math.Abs(last), math.Abs(own.Values[i+1]))
+		if shared++; math.Abs(last-p.Values[0]-rise) > slack || p.Values[0] == own.Values[i] {
+			continue
+		}
+		if same++; len(sizes) < leastSizes && !slices.ContainsFunc(sizes, func(size float64) bool { return math.Abs(size-rise) <= 4*slack }) {
+			sizes = append(sizes, rise)
+		}
+	}
+	return len(sizes) == leastSizes && (shared-same)*copyShare <= shared
 }
 
 // copies reports whether a feeder has the very readings of both ends of a step.

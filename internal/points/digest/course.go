@@ -1,9 +1,12 @@
 package digest
 
 import (
+	"math"
 	"slices"
 
+	"meterline/internal/points/estimator"
 	"meterline/internal/points/run"
+	"meterline/internal/points/timeline"
 )
 
 const courseWords = 5
@@ -40,7 +43,15 @@ func (c Course) ClearOf(other Course, w Window) bool {
 	case other.last <= c.first:
 		return c.first <= w.From
 	}
-	return other.high < c.low || c.high < other.low
+	return (other.high < c.low || c.high < other.low) && !c.mayRiseAs(other)
+}
+
+// mayRiseAs reports whether another could have the same rises, given plain use at the times that only one of them has.
+func (c Course) mayRiseAs(other Course) bool {
+	rate := func(c Course) float64 { return (c.high - c.low) / max(timeline.Between(c.first, c.last), 1) }
+	apart := func(a, b int64) float64 { return timeline.Between(min(a, b), max(a, b)) }
+	slack := estimator.PlainPace * max(rate(c), rate(other)) * (apart(c.first, other.first) + apart(c.last, other.last))
+	return c.low < c.high && other.low < other.high && math.Abs(c.high-c.low-(other.high-other.low)) <= slack+sameRise*max(c.high, other.high)
 }
 
 // EndsWindowBefore reports whether it has a reading at or past a window's end, and has had them all before another begins.
