@@ -57,6 +57,22 @@ A keeper refused a copy's check while a debt stood on it, and each switched mete
 ## In a burst
 
 Job `switch` has 5,000 queries a second, of which 45 are increases and 89 totals, on six nodes with 16 cores.
+The machine ran nothing else. Seeds 101, 102 and 103 strike 5,100, 4,800 and 8,900 meters, and each cell has them in that order. Each pair of rows took turns. No answer was wrong.
+
+| commit | increases that failed, % | totals, % | server cores | answers from copies, thousands |
+|---|---|---|---|---|
+| b053692f, the start | 43; 0.4; 95 | 18; 0; 32 | 15.0; 15.2; 15.1 | 54; 64; 49 |
+| 10842922, with 1 to 6, the total's change and the held checks | 8; 0; 73 | 0; 0; 13 | 13.3; 10.2; 15.3 | 80; 85; 82 |
+| 10842922 again | 6; 0; 54 | 0; 0; 7 | 13.8; 10.4; 15.5 | 80; 85; 83 |
+| 94afb05a, with all | 0; 0; 59 | 0; 0; 1.4 | 12.5; 9.8; 15.4 | 79; 85; 82 |
+| The start again | 41; 25; 90 | 14; 0; 24 | 15.2; 15.5; 15.6 | 55; 60; 54 |
+| All, and the search for falls at a change of feeder | 22; 0; 78 | 0; 0; 3.6 | 13.9; 12.5; 15.5 | 80; 85; 83 |
+
+The last four rows were profiled for half of the burst. The driver fell behind in five of the start's six runs, and in three of the other twelve.
+
+- **Copies meet their target of 70%.** There were 87,500 stricken raw queries, and 10,000 others, of which copies may answer about 5,500. So they gave at least 84% of the stricken ones, where they had given 50 to 73%. The held checks were not timed without the rest.
+- **The target for totals is met, and that for increases only on the smaller outages.** It was under 5% failed, on half of the CPU. On seed 102 their scans took 5.4 cores in place of 12.2, which had not served them all.
+- **The search for falls at a change of feeder,** which mends a wrong figure, reads each switched meter's days once more. That takes 11 to 15% of the nodes' CPU, and seed 101 then misses too.
 
 ## What stands in the way
 
