@@ -14,7 +14,7 @@ func (b *Builder) ReadsFigures() bool {
 	hourly := buckets.Seconds%3600 == 0 && buckets.Width%block.Hour == 0
 	// Whatever its buckets, a short increase is mostly margins.
 	w := &b.spec.Window
-	return b.kind == Totals && (hourly || b.spec.Increase && uint64(w.To-w.From) < estimator.Margin) || b.kind == Latest || b.kind == Ends || b.kind == Fringes
+	return b.kind == Totals && (hourly || b.spec.Increase && uint64(w.To-w.From) < estimator.Margin) || b.kind == Latest || b.kind == Ends || b.kind == Fringes || b.kind == Lone
 }
 
 // cutsOnlyAt reports whether some test passes every edge of a bucket, or of the window, after first and up to last. All must be edges of hours.
@@ -101,7 +101,7 @@ func (g *Integrator) addFigures(f *figures.Figures, next int64) {
 		share.Area, share.Covered, share.Reported = share.Area+area, share.Covered+float64(to-from), true
 	}, func(b figures.Break) {
 		if rule != 0 {
-			b.Hold = rule.Hold(times, b.At)
+			b.Hold = g.register.Declared.Hold(times, b.At)
 		}
 		g.AddHold(times[b.At], f.Readings.Values[b.At], b.Hold)
 		g.MarkSilence(rule, times[b.At], b.Hold, times[b.At+1])
