@@ -23,6 +23,6 @@ The first row's work is unchanged, so it shows the noise. A total with a declare
 | Never used, with namesakes | 77, 38 | 25 to 42 |
 | At zero since a move | 30, 39 | 36 to 61 |
 
-With 30,000 moved meters, `declare ids unique` took 6.1 s by the command, and 2.8 s before it looked for two values. That was one run of each. It was not tried over HTTP, where an earlier look had run out of time.
+With 30,000 moved meters, `declare ids unique` took 6.1 s by the command, and 2.8 s before it looked for two values. That was one run of each. It was not tried over HTTP, which allows 3.5 s, so it likely fails there at that size.
 
 Two more series of runs are void: they overlapped on the same ports.
