@@ -110,7 +110,7 @@ func TestAReplayIsComparedByTablesUntilThoseAreOutOfDate(t *testing.T) {
 	r.write(feederReadings(1, meters, epoch, epoch+hour, step)...)
 	r.flush()
 	looks, rng := 0, rand.New(rand.NewPCG(1, 1))
-	for time := int64(epoch); time < epoch+hour; time += step {
+	for time := epoch; time < epoch+hour; time += step {
 		for some := range slices.Chunk(rng.Perm(meters), 32) {
 			var points []point
 			for _, meter := range some {
