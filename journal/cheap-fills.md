@@ -40,6 +40,27 @@ These were modelled too, by `go run ./experiments/burst/fleet -servers 70 -clien
 
 Ten short trials of these on the real servers were void, and so were those of fewer fills at once. They reused a store. Five met [the cost of repeats](where-the-time-goes.md#on-16-servers-a-third-time), and by the next five its readings were too old to be followed.
 
+## Five nodes on two cores
+
+Three scripts show the burst in small: a sudden outage, 8 s on a fifth of the cores, and writes beside a burst. **They are not shown to pass.** They need quiet cores, and we had none.
+
+| machine | build | outcome |
+|---|---|---|
+| Shared, with a fifth or more withheld by its host | b053692f, and the relay with plain fills | Four runs were inconclusive: the load was too much before the trigger, or history was not loaded in time. In both of the overload's, queries and batches still failed 20 s after it. |
+| Likewise, with half of the meters and queries | Plain fills alone | Under 1% failed from the overload's end, and 70% were on time again after 5 s. Until then the collectors' backlog had the cores. |
+| An idle one of 32 cores, four scripts at once | b46e39e3 | Of 12 runs, nine were void, since we allowed 24 s for loading. Two found the usual load too much. One passed the overload: 93% on time before it, 2% failed from 3 to 9 s after, and 80% on time after 11 s. |
+
+**So recovery in 2 s, with under 1% failed, is missed.** Writes go first, and a backlog of 8 s takes as long to save as the spare cores need. A share of their own for the checks of copies might mend that, and was not tried.
+
+`meterlab overload flood --phase 6s` ran twice beside those last scripts, each release with its own driver. Such short phases are noisy, and both missed most targets for recovery.
+
+| % of the peak that was served | 2 times | 5 times | 10 times |
+|---|---|---|---|
+| 0.6.0 | 53, 100 | 89, 92 | 100, 98 |
+| b46e39e3 | 100, 80 | 83, 100 | **60, 56** |
+
+The fall at ten times came twice, and was not traced. The count weighs a write as a read, so [putting writes first](bugs/writes-lose-to-queries-at-the-cores.md) may be the cause.
+
 ## Wrong guesses
 
 - That the keepers' pauses made queries late on full servers. Fourteen of 16 had asked for none.
