@@ -101,6 +101,9 @@ In its first four faults, 234 calls failed with the relay and 47 with 0.6.0, cou
 | 3e0ab3d | Passed, in 1,037 s on 28 cores. |
 | 1281fe9 | One test failed, and the run was stopped. `TestTheIndexHasEveryRowOfALoadThatDiesDuringADelete` compares two listings, and a load that nobody had acknowledged landed between them: a third listing agreed with the second. It failed 8 runs of 449 with a pause of 300 ms after the delivery, and none of 212 with a pause past the write's deadline. Why the write takes that long is not known, and nobody else has reviewed the change. |
 | b053692 | Passed, in 834 s on 32 cores, and again in 862 s. |
+| 7d9d266 | Stopped, since it got a tenth of its cores and was known to fail a client's test. |
+| bb6f281 | Passed, in 2,338 s on 19 busy cores. |
+| b374147 | The first with the relay. Four of the simulator's tests failed: one of copies, one of an overloaded range, and a seed each of gathering and of couriers. Other work shared its cores. |
 
 **A rolling upgrade from 4dd2912e** passed on seed 1, at 2b0f21cc. On seed 2, at 9433f4fc, 1,955 owed calls failed, and nothing else. They began before any node was upgraded, at a load of 300, so starvation is inferred. On four cores apart from the suite's, seed 2 passed with these fixes: 30 replacements, and none of 63,905 owed calls failed.
 

@@ -52,3 +52,46 @@ The main job, on seed 10501. It was not void, and no query failed. No batch was 
 Before the burst, a query's median was 9 to 17 ms by kind, and its p99 66 to 141, faults included. Through all the faults 99.39% were on time, where the target is 99.9.
 
 No checked answer was wrong, and no reading that was read back was missing. The recorder found no violation in 47,704 calls: none of the 40,744 that were owed service failed. On the same number of servers, earlier code had failed 39 to 511.
+
+## The second build, fc2efacc
+
+It has [the mends of the cold start's end](relay.md#what-each-change-gains), plans that bring the era, and a quicker roll call. They were not run apart on servers. These were other machines, and 0.6.0 did not run on them.
+
+| cold start | given up, of 6,720 | sent again | failed tries | the backlog was gone at |
+|---|---|---|---|---|
+| First run | 0 | 2,156 | 6,663 | **32 s** |
+| Second run | 0 | 2,155 | 6,668 | **31 s** |
+
+| phase, in the first | took | the limit | half; 90%; the last | servers | why the last were last |
+|---|---|---|---|---|---|
+| Cutting and placing | 16 s | 7 s | Half of the moves had begun by 8 s; 90% by 12; the last at 17 | 11, 27, 1, 5, **57** | Waiting for moves, three rounds of them in turn. |
+| Then until batches were saved | To about second 22 | 1.2 s | An offer spent 1.5 s at its gatherer | 17, 25, 1, 4, **54** | Waiting, for plans and first connections, by inference. No add was stale. |
+| Draining | 10 s, at up to 470 batches a second | | | 12, 18, 1, 3, 67 | |
+| Calm batches | None was sent again | 0.4 s, and 0.7 at p99 | Typical **0.45 s**; slowest 1% **0.98** | 6, 14, 0, 3, 78 | The first 10 s had a p99 of 1.07, and the other 20 s 0.68 to 0.75. Not traced; ranges were splitting then in the first build's run. |
+
+The main job, on seed 10502. **It was void:** the host withheld 56% of one driver in the calm, and it fell behind, so the waits are partly its. One server lost half of its core throughout. No batch was given up.
+
+| phase | queries on time; failed | batches: typical; sent again | servers |
+|---|---|---|---|
+| Loading 233 million points, in 52 to 63 s for each driver | | | 12, 23, 1, 3, 62 |
+| Calm | 98.2%; none | 1.0 s; none | 11, 24, 1, 4, 62 |
+| Three servers are destroyed, and one is paused | 99.3%; none | 0.6 s; 24 of 6,483 | 10, 23, 1, 3, 63 |
+| A zone is cut off | 98.4%; none | 0.6 s; 363 of 2,507 | 13, 26, 1, 4, 57 |
+| **It is back** | **92.7%; 156** | **1,508 of 1,639,** and the slowest took 50 s | 17, 36, 1, 5, 40 |
+| 24,000 a second: the first 10 s | **70.4%; 148** | 1.5 s; 241 of 1,005 | 18, 35, 1, 5, 41 |
+| The next 20 s | 94.3%; none | 0.5 s; none | 12, 27, 1, 3, 58 |
+
+**The zone's return was bad this time, for 25 s.** One server was full: 2% idle, with 24% withheld. It gathered a span, and was the one keeper that the failed queries of the busiest meter's 90 days asked.
+Offers spent 0.9 s there on average, and every batch needs every gatherer. That this server was the cause is inferred. A gatherer that is alive and slow is never passed over.
+The recorder found no lost point and no wrong answer in 47,734 calls. **58 of its 40,737 owed calls failed,** all begun in those seconds. The ten that were read had been refused as busy. No checked answer of the benchmark was wrong.
+
+## Against the targets
+
+| measure | target | result |
+|---|---|---|
+| Cold start: given up; backlog gone | None; 30 s | None; **31 to 32 s** |
+| A calm batch's p99 | 0.9 s | **0.98 and 1.10** |
+| `daily` queries on time through churn | 99.9% | **99.4%, and 98.1** in the void run |
+
+**What stands in the way.** The servers are idle for over half of every phase but the zone's return, so it is waiting. Half of a cold start is the three rounds of moves. In churn, one slow gatherer holds up every batch. No design was tried for either.
+More than 120 machines have not been run with the relay.
