@@ -110,10 +110,19 @@ type outcome struct {
 func (o outcome) is(code int, phrases ...string) error {
 	for _, phrase := range phrases {
 		if !strings.Contains(o.text, phrase) {
-			return fmt.Errorf("want %d and %q, got %d: %.1500s", code, phrase, o.code, o.text)
+			return fmt.Errorf("want %d and %q, got %d: %s", code, phrase, o.code, o.bothEnds())
 		}
 	}
-	return expect(o.code == code, "want %d, got %d: %.1500s", code, o.code, o.text)
+	return expect(o.code == code, "want %d, got %d: %s", code, o.code, o.bothEnds())
+}
+
+// bothEnds shortens a long text in its middle, since an error comes last.
+func (o outcome) bothEnds() string {
+	const each = 1000
+	if len(o.text) <= 2*each {
+		return o.text
+	}
+	return o.text[:each] + " … " + o.text[len(o.text)-each:]
 }
 
 // run runs a program to its end, in a folder if one is given.
