@@ -34,3 +34,13 @@ A run on 16 machines had the same sequence in a first load, and one range then g
 
 A leader that has just been passed a range, and gives it over half of its machine, now moves no keeper for 3 s. Of 60 runs none failed. Waiting only while the range was being probed mended nothing (3 of 60 failed), as the probes start again whenever the load wavers.
 The 16 machines were not run again.
+
+## The same move, for balance
+
+That wait held back only moves for overload. When timings shifted once more, the second seed passed the lead at 4.5 s, and 1.2 s later made a keeper for balance, as the last leader's machine was at 2.35 times the mean load.
+The range split at 7 s with that keeper still catching up, and no keeper moved to a further machine until 13.3 s. The balancer had not changed, and the suspects in presplitting and sweeps were not bisected.
+
+The wait now covers a keeper's move for balance too. The test is unchanged, and its four runs pass.
+
+At five times capacity, seeds 2, 12 and 22 failed among about 18 of 24 that ran before the trial was ended for time. With the fix, 1 to 6 and 12 pass, and the rest were not run but for 22.
+**Seed 22 still fails as it did:** 2 s after the load fell all 170 writes were saved, but 143 within a second, where the test wants 153. It was not traced, and no seeds were run on the earlier code.

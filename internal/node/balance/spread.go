@@ -134,7 +134,7 @@ func (b *Balancer) trySeat(r *Range, i int) bool {
 			price = copyPrice
 		}
 		c.from, c.rule = present[i].machine, b.permit(present[i].machine, to)
-		if c.rule == onHold || present[i].keeper && b.busyCopying(to) {
+		if c.rule == onHold || present[i].keeper && (b.busyCopying(to) || r.mayFillNewLeader()) {
 			return false
 		}
 		// A hot machine that has shed bytes to cool down is not topped up with colder ones.
