@@ -769,3 +769,14 @@ A scattered write may end as unknown if a carrier failed, and one of its points 
 | `TestALateAmendmentChangesNothingOnceIDsArePerFeeder`, `TestADeclarationWaitsForDebts` | Their admin is now at version 6, since an announcement hides their planted bugs. That is sound, but neither runs as version 7 does any more. They should run both ways. |
 | `TestTheSearchOfSwitchedMetersTakesFewScans` | **Two bounds were raised,** from 30 scans to 36 and from 185 to 200. It takes 33 and 191, as [a fix's cost](bugs/a-chain-of-faults-outlasted-the-margin.md). Its figures are judged as before. |
 | `TestStoredFiguresFollowTheReadingsThroughFaults` | **It was loosened after seeds failed,** and was wrong: the manual marks every figure while the declarations are down. During a fault it asks again until the answer is measured, and a wrong sum still fails at once. It does not check that the fault was in that range. |
+
+### A pause that nobody had asked for yet
+
+`TestCopiesWaitOutTheirKeepersPauses` **was changed after seed 1 failed,** and was wrong. It counted calls from its third round, taking each keeper to have answered by then.
+In that seed m3 took m1's place as a keeper at 4.25 s, just before that round. The client's first two calls reached m3 at 4.3049 and 4.3062 s, and m3's first answer reached the client at 4.3074 s.
+So no pause had been asked for, and two rounds may be out at once. All later calls kept their pauses.
+
+It now excuses one call for each keeper, and only if it left before that keeper's first answer came. It also judges the first two rounds, which it used to skip. Its seeds, workload and limits are the same.
+It passes 16 seeds, and still catches its three planted bugs.
+
+The same rule was tried on `TestScansWaitOutTheirKeepersPauses`, and counted one or two calls in each of 8 seeds. The likely cause is that a client does not time its scans until some node has asked for a pause; it was not traced. That test is judged as before.

@@ -108,8 +108,8 @@ type exchange struct {
 	// A call of the class Small asks for one frame.
 	class flow.Class
 	age   time.Duration
-	// deadline is when the caller gives up, on the world's clock.
-	deadline          time.Duration
+	// sent is when the call left, and deadline when the caller gives up, on the world's clock.
+	sent, deadline    time.Duration
 	deliver           func(frame []byte, report flow.Report)
 	busy              func(retryAfter time.Duration)
 	fail              func(route.Failure)
@@ -155,6 +155,7 @@ func (x *exchange) answer(reply msgp.Marshaler) {
 
 func (w *world) call(addr string, x *exchange) {
 	to := w.byAddr[addr]
+	x.sent = w.now
 	w.logWire(x.request, "%s is called with method %d (class %d, age %v)", to, x.method, x.class, x.age)
 	if w.straggle(addr, x); x.straggles && w.network.chance(0.5) {
 		w.after(w.network.upTo(2*time.Second), func() { w.resend(addr, x) })

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -34,12 +35,21 @@ var spacingBugs = []plantedBug{
 func (w *world) requireSpaced(router *caller.Caller, method protocol.Method, pause time.Duration, together int) {
 	const rounds = 10
 	calledAt, hasty, others := map[*machine]time.Duration{}, 0, 0
+	heardAt, excused := map[*machine]time.Duration{}, map[*machine]bool{}
 	w.weather.intercept = func(m *machine, x *exchange) bool {
 		if deliver := x.deliver; x.method == method {
-			if w.now < calledAt[m]+pause/2 {
+			switch heard, ok := heardAt[m]; {
+			case w.now >= calledAt[m]+pause/2:
+			case method == protocol.MethodFollow && (!ok || x.sent < heard) && !excused[m]:
+				// A range may get a new keeper at any time. A second call may leave before its first answer asks for a pause.
+				excused[m] = true
+			default:
 				hasty++
 			}
-			calledAt[m], x.deliver = w.now, func(frame []byte, _ flow.Report) { deliver(frame, flow.Report{Pause: pause}) }
+			calledAt[m], x.deliver = w.now, func(frame []byte, _ flow.Report) {
+				heardAt[m] = cmp.Or(heardAt[m], w.now)
+				deliver(frame, flow.Report{Pause: pause})
+			}
 		} else if x.method == protocol.MethodScan {
 			others++
 		}
@@ -47,7 +57,8 @@ func (w *world) requireSpaced(router *caller.Caller, method protocol.Method, pau
 	}
 	asked, answered, slowest := 0, 0, time.Duration(0)
 	for round := range rounds {
-		if w.complain(w.write(w.clients[0], w.spread())); round == 2 { // by now each keeper has been heard
+		// Scans are not timed until some keeper has asked for a pause. By the third round each has been heard.
+		if w.complain(w.write(w.clients[0], w.spread())); round == 2 && method == protocol.MethodScan {
 			hasty = 0
 		}
 		for i := range together {
