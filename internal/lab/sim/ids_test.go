@@ -52,6 +52,17 @@ func tellDeclared(t *testing.T, story func(w *world, d *declarer, last cluster.R
 	})
 }
 
+// tellAtBothVersions also has an admin at version 6. That announces no change, so only the ranges' own checks hold.
+func tellAtBothVersions(t *testing.T, story func(w *world, d *declarer, reached format.Speaker)) {
+	t.Helper()
+	t.Parallel()
+	for name, reached := range map[string]format.Speaker{"announced": nil, "unannounced": format.V6{}} {
+		t.Run(name, func(t *testing.T) {
+			tellDeclared(t, func(w *world, d *declarer, _ cluster.RangeID) { story(w, d, reached) })
+		})
+	}
+}
+
 // interrupt gives a command up once it has told all the ranges that it can without those that have some keys.
 func (d *declarer) interrupt(ids declared.IDs, untold keys.Span) { d.interruptAt(false, ids, untold) }
 
@@ -111,10 +122,10 @@ func TestADeclarationThatIsTakenBackLeavesFeedersJoined(t *testing.T) {
 }
 
 func TestALateAmendmentChangesNothingOnceIDsArePerFeeder(t *testing.T) {
-	tellDeclared(t, func(w *world, d *declarer, _ cluster.RangeID) {
+	tellAtBothVersions(t, func(w *world, d *declarer, reached format.Speaker) {
 		d.must(declared.IDsUnique)
 		d.mustWrite(d.point("30", 0, 0))
-		d.reached = format.V6{} // which announces nothing, so payers go on amending
+		d.reached = reached
 		d.interrupt(declared.IDsPerFeeder, keys.NamedFeeders)
 		d.abandon(d.point("20", 0, 0), protocol.MethodScan)
 		d.interrupt(declared.IDsPerFeeder, keys.Feeders("20", "20"))
@@ -147,11 +158,11 @@ func TestADebtFromBeforeUniqueIDsUndoesNoLaterWrite(t *testing.T) {
 }
 
 func TestADeclarationWaitsForDebts(t *testing.T) {
-	tellDeclared(t, func(w *world, d *declarer, _ cluster.RangeID) {
+	tellAtBothVersions(t, func(w *world, d *declarer, reached format.Speaker) {
 		d.must(declared.IDsUnique)
 		d.mustWrite(d.point("30", 0, 0))
 		d.abandon(d.point("20", 0, 0), protocol.MethodScan)
-		d.reached = format.V6{} // an announcement would wait for it too
+		d.reached = reached
 		if w.await(func(then func(error)) { d.change(d.client, declared.IDsUndeclared, then) }) == nil {
 			w.failf("the ids have changed beside a debt")
 		}
