@@ -732,6 +732,7 @@ A model that wrote none of these changes read every changed test file, and the s
 | `TestAWindowByMeterHoldsFewMetersAfterAnyJoin` | The known bug's bound of four times an inner join had gained 3.2 MB, which doubled it. | Four times. The worst join holds 3.4 times. |
 | `TestAWideCopyTakesNewAndLateReadingsThroughFaults` | **Its shape was changed after seeds failed,** so that it no longer met the plain fills that are now usual. | It runs with both. With plain fills the copy's bytes must change, but may shrink. Every answer is judged alike. |
 | `TestAGathererThatReachesARangeRecallsForItsSenders` | On the relay nothing showed that the story's call was ever broken. | It must be. |
+| `TestALateAmendmentChangesNothingOnceIDsArePerFeeder`, `TestADeclarationWaitsForDebts` | Their admin had moved to version 6, since an announcement hides their planted bugs. So neither ran as version 7 does. | Each runs both ways, and passes in 8 seeds. |
 | The excuse for a write in doubt | A gatherer with one cut link counted as failed, though it had given every point an outcome. And nothing required an outcome while leads were passed on with no failure. | Only a call that was left unanswered or in doubt counts. The new story for the second [found a bug](bugs/a-hand-over-left-corrections-in-doubt.md). |
 
 ### Weaker only by the accepted cost
@@ -743,7 +744,7 @@ A scattered write may end as unknown if a carrier failed, and one of its points 
 | The check of service | It needs both conditions, by the simulator's own records, and the third try must succeed. A write that is itself a correction counts, and nearly all of this check's are. That is the widest reading of the cost, but the design as accepted had it. An earlier delete is not excused. |
 | `TestAWriteThatHearsNothingOfItsWaveTakesEffectOnce` | It must be unknown after a correction or delete of its own points, and succeed otherwise. Reads are judged as before. |
 | `TestAnOfferThatIsRepeatedByAnotherCourierTakesEffectOnce` | Its points are corrected, so it may be unknown, and may call the range. |
-| The history checker's `no-service` | It needs that very error, a fault during the call, and another value in the record. From outside it cannot see whether the failed node was the carrier. |
+| The history checker's `no-service` | It was wider, and [has been tightened](#the-history-checkers-excuses). |
 | The promises | They give up that case and no other. Three wider ones are known bugs with tests, and a fourth is inferred. |
 
 ### As strict
@@ -766,6 +767,25 @@ A scattered write may end as unknown if a carrier failed, and one of its points 
 
 | test | why |
 |---|---|
-| `TestALateAmendmentChangesNothingOnceIDsArePerFeeder`, `TestADeclarationWaitsForDebts` | Their admin is now at version 6, since an announcement hides their planted bugs. That is sound, but neither runs as version 7 does any more. They should run both ways. |
 | `TestTheSearchOfSwitchedMetersTakesFewScans` | **Two bounds were raised,** from 30 scans to 36 and from 185 to 200. It takes 33 and 191, as [a fix's cost](bugs/a-chain-of-faults-outlasted-the-margin.md). Its figures are judged as before. |
 | `TestStoredFiguresFollowTheReadingsThroughFaults` | **It was loosened after seeds failed,** and was wrong: the manual marks every figure while the declarations are down. During a fault it asks again until the answer is measured, and a wrong sum still fails at once. It does not check that the fault was in that range. |
+
+### The history checker's excuses
+
+A model that wrote neither the product's changes nor the checker's read these two.
+
+**`unmarked-overdue` was looser than the product.** It spared every current bucket. It now spares only that of a window which ends within 3 s of the present.
+
+**The excuse for a scattered write that ends as unknown was wider than the accepted cost.** It needed the product's own error, and the record's evidence for each condition was too weak.
+
+| it accepted | now |
+|---|---|
+| Any other write of the key, even of the same value | The value must differ. |
+| A point that its write had reported as not saved | That does not count. |
+| A value that had surely been replaced before the call began | Nor does that. |
+| An overload, as the failure | Some node must be harmed during the call. |
+
+It is still wider in two ways. The record does not say which node carried a write, so any harmed node counts, and only the simulator checks that it was a carrier. And the other value counts even if it had been deleted before the call.
+It is narrower in one: a point that was found deleted is still owed service.
+
+The checker builds, and eight made-up records got the right verdicts from the excuse. No fault run has been judged with either change.
