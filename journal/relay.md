@@ -161,7 +161,20 @@ The model ran at d4b46461, before the Hello for a named leader. Its machine was 
 Earlier builds had 0, 1, 0 and 1 in the first row. In the second they had 0, 731, 0 and 309, before a flight could skip a beat.
 
 **On processes,** the two scripts that showed the collapse and the slow calm write were first run five times beside other work, at load averages of 160 to 400 on 32 cores. All five were void: two ended in set-up or were stopped, and three found their cores full.
-In one of those, 120 nodes gave up all 2,880 batches. The calm medians were 157 and 151 ms.
+In one of those, 120 nodes gave up all 2,880 batches. The calm medians were 157 and 151 ms. Six runs of ten nodes, started beside the last, gave no result.
+
+Then 122904a2 ran three times on a quiet machine of 32 cores. The 120 nodes had eight, while the small clusters ran on eight others. Both scripts and their controls passed each time, and every sampled reading was read back.
+
+| | before | target | three runs |
+|---|---|---|---|
+| 120 nodes, all meters new, a fifth slowed: given up of 2,880 | 2,102 to 2,315 | None | 0, 0, 0 |
+| Sent again | | Under 2% | **150, 78, 262, which is 3 to 9%.** All were saved by second 19. |
+| With known meters: sent again; p50, s | 0 | | 0 each; 1.19, 0.97, 1.13 |
+| Six calm nodes at 80 batches a second: median, ms | 36 | 15 | **23, 16, 20,** on 3.7 to 3.8 cores. 0.5.0 took 17, 16, 15, on 4.6 to 4.8. |
+| At ten a second | | | 13, 12, 14. 0.5.0 took 13, 14, 14. |
+| Ten nodes on one core, offered 300 a second for 15 s: saved a second, over the 18 s until the last answer | About 28, in another set-up | 40 | 42, 58, 48. 0.5.0 saved 30, 38, 20. |
+
+0.5.0 had 139 to 145 ranges in the last row, against 112 or 113, which counts against it. A new meter's batch took 3 s at the median in the first 10 s, so some ran out of time. The calm median was not traced.
 
 ## Costs
 
