@@ -37,7 +37,7 @@ A fence that a registration carries holds back all earlier adds in its range. To
 
 ## A leader that cannot compare
 
-A witness has no store, and a keeper may have a hole or a disk that hangs. Such a leader hands over within moments if any whole keeper is up.
+A witness has no store, and a keeper may have a hole or a disk that hangs. Such a leader hands over within moments if a whole keeper is up and fit to lead, [even one that is leaving](bugs/a-leaving-keeper-left-points-in-doubt.md).
 
 | answer | outcome |
 |---|---|

@@ -81,6 +81,23 @@ func TestARangeWithNoWholeKeeperStillTakesScatteredWrites(t *testing.T) {
 	})
 }
 
+func TestTheLastWholeKeeperSettlesAPointInDoubtThoughItIsLeaving(t *testing.T) {
+	tellOfOneReading(t, declared.IDsPerFeeder, func(s *oneReading) {
+		last := s.leaveNoWholeKeeper()[0]
+		last.resume()
+		join(s.world)
+		join(s.world) // a leave needs five others that answer
+		last.leaving = true
+		s.until("the leave has begun", func() bool {
+			own, _ := last.node.Seats.Peers.Machine(last.self.Name)
+			return own.Leaving
+		})
+		s.runFor(failoverLimit)
+		s.complain(s.putInDoubt(false, func() {}))
+		s.require(values{feederA: ownValue}, "an acknowledged write is missing")
+	})
+}
+
 func TestKnownBugADeleteBeforeAWriteCanLeaveItsPointsInDoubt(t *testing.T) {
 	knownbug.Shows(t, symptomOf(t, rememberAll, func(w *world) error {
 		s := w.stageOneReading(declared.IDsPerFeeder, 0)

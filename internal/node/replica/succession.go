@@ -19,6 +19,7 @@ const (
 	draining
 	witness
 	copyingKeeper
+	leavingKeeper
 	wholeKeeper
 )
 
@@ -38,6 +39,8 @@ func (s *seat) fitness(other cluster.Seat) fitness {
 		return latelyStalled
 	case other.ID == s.state.Replaces:
 		return outgoing
+	case report.Draining && other.Keeper && report.Whole && !report.Replaying && s.isOnlyLeaving(other):
+		return leavingKeeper // a copy may take hours, and until then no other could settle a point in doubt
 	case report.Draining:
 		return draining
 	case !other.Keeper:
@@ -46,6 +49,12 @@ func (s *seat) fitness(other cluster.Seat) fitness {
 		return copyingKeeper
 	}
 	return wholeKeeper
+}
+
+// isOnlyLeaving is false of a seat that shuns the lead because its machine is slow, or about to stop.
+func (s *seat) isOnlyLeaving(other cluster.Seat) bool {
+	machine, _ := s.host.Peers.Machine(other.Node.Name)
+	return machine.Leaving && !machine.Stopping && !s.host.Peers.Slow(other.Node.Name)
 }
 
 // successor returns a caught-up seat that is fitter to lead than this one, or zero.
