@@ -64,7 +64,7 @@ The model that built the leader's side ran these, so they are no independent tes
 The last two rows had 98,000 pieces of adds saved, 63,000 with series sent back, 16,000 stale and 3,800 in doubt. The check of service excused 29 corrections.
 `--mirror` and `--plans` were never run with gathering.
 
-**`--gather --ids` fails without the relay too:** 9 of the same 200 seeds at b053692f, and no test runs that pair. Most are reads that are refused for disputed copies. One is a wrong answer, in both programs, and was not traced:
+**`--gather --ids` fails without the relay too:** 9 of the same 200 seeds at b053692f, and no test runs that pair. Most are reads that are refused for disputed copies. One is a wrong answer, in both programs, and is [still open](bugs/merged-twins-miss-a-change-of-ids.md):
 with `--ids --seed 4294969449`, a write has one reading both with a feeder and with none while the ids become per feeder, and the empty feeder keeps its older value.
 
 ### On processes
