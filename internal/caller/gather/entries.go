@@ -84,6 +84,10 @@ func (o *entryOffers) send(sh *Share) {
 func (o *entryOffers) Take(sh *Share, reply *protocol.GatherReply, path Path) {
 	switch {
 	case path == CourierLost:
+		// A gatherer's entries hold up writes that have no time for a second silent courier. Gatherers are few enough to do without.
+		if o.heard != nil && reply.Fault.Code != protocol.Moved {
+			sh.crew = nil
+		}
 		return
 	case reply.Fault.Code == protocol.OK:
 		o.takeOutcome(sh, reply)

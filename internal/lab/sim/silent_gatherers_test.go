@@ -3,11 +3,13 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"meterline/internal/caller/route"
 	"meterline/internal/lab/knownbug"
+	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
 
@@ -72,6 +74,30 @@ func TestCouriersThatHaveFallenSilentDelayNoLaterWrite(t *testing.T) {
 		}
 		for range 5 {
 			w.complain(w.write(c, w.spread()))
+		}
+	})
+}
+
+// The write's own courier answers. Its gatherer, which must list the new meters, would choose two that do not,
+// and would then leave the points to their sender, or keep them for longer if it were new to its span.
+func TestAGatherersEntriesWaitForOneSilentCourierAtMost(t *testing.T) {
+	byRelay.carried(t, 3, func(w *world) {
+		var silent []*machine
+		w.weather.intercept = func(to *machine, x *exchange) bool {
+			if w.forbidSenders(x); !isParcel(x) || isTrip(x) || !keys.DirectorySpace.Covers(itemsOf(x.method, x.request)[0].Request.Span) {
+				return false
+			}
+			if len(silent) < 2 && !slices.Contains(silent, to) {
+				silent = append(silent, to)
+			}
+			return slices.Contains(silent, to)
+		}
+		points := w.spread()
+		for i := range points {
+			points[i].Meter += " new"
+		}
+		if w.complain(w.write(w.newClient(), points)); len(silent) == 0 {
+			w.failf("the story is stuck before a gatherer calls a courier")
 		}
 	})
 }
