@@ -777,7 +777,7 @@ In that seed m3 took m1's place as a keeper at 4.25 s, just before that round. T
 So no pause had been asked for, and two rounds may be out at once. All later calls kept their pauses.
 
 It now excuses one call for each keeper, and only if it left before that keeper's first answer came. It also judges the first two rounds, which it used to skip. Its seeds, workload and limits are the same.
-It passes 16 seeds, and still catches its three planted bugs.
+It passes 16 seeds, and still catches its three planted bugs. A model that did not write the change read it, and found it as strict.
 
 The same rule was tried on `TestScansWaitOutTheirKeepersPauses`, and counted one or two calls in each of 8 seeds. The likely cause is that a client does not time its scans until some node has asked for a pause; it was not traced. That test is judged as before.
 
