@@ -103,7 +103,7 @@ In its first four faults, 234 calls failed with the relay and 47 with 0.6.0, cou
 | b053692 | Passed, in 834 s on 32 cores, and again in 862 s. |
 | 7d9d266 | Stopped, since it got a tenth of its cores and was known to fail a client's test. |
 | bb6f281 | Passed, in 2,338 s on 19 busy cores. |
-| b374147 | The first with the relay. Four of the simulator's tests failed: one of copies, one of an overloaded range, and a seed each of gathering and of couriers. The first test was wrong, and the others found bugs. `TestLossOfTheFirstRangeCanBeAcceptedAfterAMove` failed too, and **its cause is not known:** the command repeated its order for its whole 45 s, and the test cut off the error. It then passed 24 runs of 24 on busy cores, and now prints the end of a failed command. Other work shared this run's cores, 1,000 seeds that were started by mistake among it. |
+| b374147 | The first with the relay. Four of the simulator's tests failed: one of copies, one of an overloaded range, and a seed each of gathering and of couriers. The first test was wrong, and the others found bugs. `TestLossOfTheFirstRangeCanBeAcceptedAfterAMove` failed too, and **its cause is not known:** the command repeated its order for its whole 45 s, and the test cut off the error. It then passed 24 runs of 24 on busy cores, and now prints the end of a failed command. The rolling upgrade's test found [a bug in the generator](bugs/a-later-field-moved-earlier-ones.md). Other work shared this run's cores, 1,000 seeds that were started by mistake among it. |
 
 **A rolling upgrade from 4dd2912e** passed on seed 1, at 2b0f21cc. On seed 2, at 9433f4fc, 1,955 owed calls failed, and nothing else. They began before any node was upgraded, at a load of 300, so starvation is inferred. On four cores apart from the suite's, seed 2 passed with these fixes: 30 replacements, and none of 63,905 owed calls failed.
 

@@ -92,13 +92,17 @@ func makeTwin(types *parse.FileSet, name string) (added []string) {
 	if !isStruct {
 		return nil
 	}
+	since := map[string]int{}
 	twin.Fields = slices.DeleteFunc(twin.Fields, func(field gen.StructField) bool {
-		isAdded := strings.HasPrefix(field.FieldElem.TypeName(), "format.Field[")
-		if isAdded {
-			added = append(added, field.FieldName)
+		var version int
+		_, err := fmt.Sscanf(field.FieldElem.TypeName(), "format.Field[format.V%d", &version)
+		if err == nil {
+			added, since[field.FieldName] = append(added, field.FieldName), version
 		}
-		return isAdded
+		return err == nil
 	})
+	// A field is stored by its position here, so a later version's must not move an earlier one's.
+	slices.SortStableFunc(added, func(a, b string) int { return since[a] - since[b] })
 	if len(added) > 0 {
 		twin.Alias(twinOf(name))
 		delete(types.Identities, name)
