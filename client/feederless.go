@@ -35,7 +35,7 @@ func (e *AmbiguousError) Unwrap() []error {
 
 // without returns the points that an error does not name, or nil if there are none.
 func (b *Batch) without(ambiguous *AmbiguousError) *Batch {
-	rest := &Batch{feederless: true, smallPieces: b.smallPieces, doubt: b.doubt}
+	rest := &Batch{feederless: true, terms: b.terms}
 	for i := range b.Len() {
 		series, at, value := b.points.Point(i)
 		name, _ := keys.ParseSeries(series) // cannot fail: Add made it
@@ -88,11 +88,10 @@ func (c *Client) placeAndSend(ctx context.Context, b *Batch) (sent int, rest *Ba
 	}
 	err = c.remote.Send(ctx, p.Points, func(write *write.Write) {
 		prepare(write)
-		write.InDoubtSince(b.doubt)
-		p.Prepare(write, b.smallPieces)
+		p.Prepare(write, b.terms)
 	}, p.Check)
 	if p.Withdrawn.Len() > 0 {
-		rest = &Batch{points: p.Withdrawn, feederless: true, smallPieces: true, doubt: p.Doubt}
+		rest = &Batch{points: p.Withdrawn, feederless: true, terms: p.Terms}
 	}
-	return p.Points.Len() - p.Withdrawn.Len(), rest, err
+	return p.Sent(), rest, err
 }

@@ -15,8 +15,8 @@ import (
 	"meterline/internal/points/keys"
 )
 
-// A point with no feeder goes to a feeder only while that holds its reading, and stays on the empty one only while none does.
-// So each is looked up again when its write asks: after a delete, and after its meter's feeders have yielded.
+// A point with no feeder goes to a feeder only while that alone holds its reading, and stays on the empty one only while none does.
+// So each is looked up again when its write asks: after a delete, after another write of its keys, and after its meter's feeders have yielded.
 
 // Ambiguous has the readings whose points name no feeder and could be correcting several, with the feeders that hold each.
 type Ambiguous map[Reading][]string
@@ -30,11 +30,9 @@ func (a Ambiguous) Error() string {
 // Finder looks readings up for a writer, which may lack the right to do so itself.
 type Finder interface {
 	Holders(readings []Reading, forWriter bool) (Holders, error)
-	// HoldersAmong need look only under the given feeders of each meter.
-	HoldersAmong(readings []Reading, feeders map[string][]string) (map[Reading][]string, error)
 }
 
-// HoldersAmong implements Finder.
+// HoldersAmong looks only under the given feeders of each meter.
 func (l *LookUp) HoldersAmong(readings []Reading, feeders map[string][]string) (map[Reading][]string, error) {
 	holders := map[Reading][]string{}
 	return holders, l.addHolders(holders, readings, feeders)
@@ -45,11 +43,13 @@ type Placement struct {
 	Points *batch.Builder
 	// Withdrawn are those that the write has not saved, and that are to be placed again.
 	Withdrawn batch.Builder
-	// Doubt, unless zero, is the least write.Check.Doubt of any of those.
-	Doubt whereabouts.Stamp
+	// Terms go with those to their next write.
+	Terms Terms
 
-	finder Finder
-	loners *Loners
+	// unsaved counts those of Points that are withdrawn.
+	unsaved int
+	finder  Finder
+	loners  *Loners
 	// blind says that nothing has been looked up.
 	blind bool
 	// ruled are the points that would be wrong under other ids: those that go to one of several holders, or that the batch also has with no feeder.
@@ -57,11 +57,32 @@ type Placement struct {
 	ids   declared.IDs
 	// corrections are those whose feeder only the cluster gave.
 	corrections map[Reading]bool
+	// several are those of them that go to one of several holders.
+	several map[Reading]bool
+	// twins has the readings that come both with a feeder and with none while ids are undeclared, as they were given.
+	twins map[Reading][]twin
 }
+
+type twin struct {
+	feeder string
+	value  float64
+}
+
+// Terms are what a batch's earlier writes leave to the one of its withdrawn points. The zero value is for its first.
+type Terms struct {
+	again bool
+	// doubt, unless zero, is the least write.Check.Doubt of any of the points.
+	doubt whereabouts.Stamp
+	// ids are set if those decided what an earlier write saved, or the values that it withdrew.
+	ids *declared.IDs
+}
+
+// InDoubt reports whether a gatherer may have saved some of the points.
+func (t Terms) InDoubt() bool { return t.doubt != 0 }
 
 // Place takes points in the order of their adding. It may fail with Ambiguous.
 func Place(points *batch.Builder, finder Finder, loners *Loners) (*Placement, error) {
-	p := &Placement{Points: points, finder: finder, loners: loners, corrections: map[Reading]bool{}}
+	p := &Placement{Points: points, finder: finder, loners: loners, corrections: map[Reading]bool{}, several: map[Reading]bool{}}
 	var err error
 	if p.blind, err = loners.cover(points, finder); p.blind || err != nil {
 		return p, err
@@ -104,6 +125,7 @@ func Place(points *batch.Builder, finder Finder, loners *Loners) (*Placement, er
 		if len(feeders) > 1 && holders.IDs != declared.IDsUnique {
 			ambiguous[r] = feeders
 		} else if len(feeders) > 1 {
+			p.several[r] = true
 			p.noteRuled(r.on(feeders[len(feeders)-1]))
 		}
 	}
@@ -113,10 +135,24 @@ func Place(points *batch.Builder, finder Finder, loners *Loners) (*Placement, er
 	if len(holders.Of) > 0 {
 		p.Points = moved(points, holders.Of)
 	}
+	if p.ids == declared.IDsUndeclared && p.ruled.Len() > 0 {
+		p.keepTwins(points, holders.Of)
+	}
 	return p, nil
 }
 
 func (p *Placement) noteRuled(key keys.Key) { p.ruled.Add([]byte(key.Series), key.Time, 0) }
+
+func (p *Placement) keepTwins(points *batch.Builder, holders map[Reading][]string) {
+	p.twins = map[Reading][]twin{}
+	i := 0
+	for feeder, r := range readingsIn(points, 0, points.Len()) {
+		_, _, value := points.Point(i)
+		if i++; holders[r] != nil && !p.corrections[r] {
+			p.twins[r] = append(p.twins[r], twin{feeder, value})
+		}
+	}
+}
 
 // moved keeps the order of adding, which says whether a point or its correction is the later.
 func moved(points *batch.Builder, holders map[Reading][]string) *batch.Builder {
@@ -134,75 +170,87 @@ func moved(points *batch.Builder, holders map[Reading][]string) *batch.Builder {
 }
 
 // Prepare is for the write of Points, before its first step.
-func (p *Placement) Prepare(write *write.Write, smallPieces bool) {
+func (p *Placement) Prepare(w *write.Write, earlier Terms) {
+	w.InDoubtSince(earlier.doubt)
 	if p.blind {
-		write.AsBlind()
-	} else if len(p.corrections) > 0 {
-		write.OnlyIfChecked(smallPieces)
+		w.AsBlind()
+	} else if len(p.corrections) > 0 || len(p.twins) > 0 {
+		w.OnlyIfChecked(earlier.again)
 	}
-	if p.ruled.Len() > 0 {
-		write.OnlyUnder(p.ids, &p.ruled)
+	switch {
+	case earlier.ids != nil && p.ruled.Len() > 0 && p.ids != *earlier.ids:
+		w.Stop(write.ErrIDsChange)
+	case earlier.ids != nil:
+		w.OnlyUnder(*earlier.ids, p.Points)
+	case p.ruled.Len() > 0:
+		w.OnlyUnder(p.ids, &p.ruled)
 	}
 }
 
+// Sent returns how many of Points have not been withdrawn.
+func (p *Placement) Sent() int { return p.Points.Len() - p.unsaved }
+
 // Check answers the checks of the write of Points.
-func (p *Placement) Check(write *write.Write, checks []write.Check) {
+func (p *Placement) Check(w *write.Write, checks []write.Check) {
 	holders, err := p.holdersFor(checks)
 	if err != nil {
-		write.Stop(fmt.Errorf("looking again for the feeders of points that name none: %w", err))
+		w.Stop(fmt.Errorf("looking again for the feeders of points that name none: %w", err))
 		return
 	}
 	for _, check := range checks {
 		passed := !check.TooLarge
 		for feeder, r := range readingsIn(check.Points, check.From, check.To) {
-			passed = passed && (!p.corrections[r] || slices.Contains(holders[r], feeder)) && (feeder != "" || holders[r] == nil)
+			passed = passed && p.belongs(r, feeder, holders)
 		}
-		if write.Checked(check, passed) {
-			p.withdraw(check)
+		if w.Checked(check, passed) {
+			p.withdraw(check, w.RuledBy())
 		}
 	}
 }
 
-func (p *Placement) holdersFor(checks []write.Check) (map[Reading][]string, error) {
-	var corrected, fresh []Reading
-	feeders := map[string][]string{}
+// belongs reports whether a reading would still be placed on a feeder.
+func (p *Placement) belongs(r Reading, feeder string, now Holders) bool {
+	holders := now.Of[r]
+	switch {
+	case p.corrections[r]:
+		return now.IDs != declared.IDsPerFeeder && slices.Contains(holders, feeder) && (len(holders) == 1 || p.several[r])
+	case p.twins[r] != nil:
+		return !slices.ContainsFunc(holders, func(other string) bool { return other != feeder })
+	}
+	return feeder != "" || holders == nil || now.IDs == declared.IDsPerFeeder
+}
+
+func (p *Placement) holdersFor(checks []write.Check) (Holders, error) {
+	var readings []Reading
 	for _, check := range checks {
 		for feeder, r := range readingsIn(check.Points, check.From, check.To) {
-			switch {
-			case check.TooLarge:
-			case p.corrections[r]:
-				if corrected = append(corrected, r); !slices.Contains(feeders[r.Meter], feeder) {
-					feeders[r.Meter] = append(feeders[r.Meter], feeder)
-				}
-			case feeder == "" && check.Unnamed:
-				fresh = append(fresh, r)
+			if !check.TooLarge && (p.corrections[r] || p.twins[r] != nil || feeder == "" && check.Unnamed) {
+				readings = append(readings, r)
 			}
 		}
 	}
-	holders, err := p.finder.HoldersAmong(corrected, feeders)
-	if err != nil || len(fresh) == 0 {
-		return holders, err
+	if len(readings) == 0 {
+		return Holders{}, nil
 	}
-	others, err := p.finder.Holders(fresh, false)
+	holders, err := p.finder.Holders(readings, false)
 	for _, check := range checks {
-		if p.blind && err == nil && !others.Alone {
+		if p.blind && err == nil && !holders.Alone {
 			p.loners.note(check.Points, check.From, check.To, false)
 		}
 	}
-	if p.blind && len(others.Of) > 0 {
+	if p.blind && len(holders.Of) > 0 {
 		p.loners.wary.Store(waryBatches)
 	}
-	if others.IDs != declared.IDsPerFeeder {
-		maps.Copy(holders, others.Of)
-	} else if len(others.Of) > 0 && slices.ContainsFunc(checks, func(check write.Check) bool { return len(check.Joined) > 0 }) {
-		return nil, write.ErrIDsChange
+	if holders.IDs == declared.IDsPerFeeder && len(holders.Of) > 0 && slices.ContainsFunc(checks, func(check write.Check) bool { return len(check.Joined) > 0 }) {
+		return holders, write.ErrIDsChange
 	}
 	return holders, err
 }
 
-func (p *Placement) withdraw(check write.Check) {
+func (p *Placement) withdraw(check write.Check, ruledBy *declared.IDs) {
+	p.Terms.again, p.Terms.ids, p.unsaved = true, ruledBy, p.unsaved+check.To-check.From
 	if check.Doubt != 0 {
-		p.Doubt = min(cmp.Or(p.Doubt, check.Doubt), check.Doubt)
+		p.Terms.doubt = min(cmp.Or(p.Terms.doubt, check.Doubt), check.Doubt)
 	}
 	i := check.From
 	for feeder, r := range readingsIn(check.Points, check.From, check.To) {
@@ -210,7 +258,12 @@ func (p *Placement) withdraw(check write.Check) {
 		if i++; p.corrections[r] {
 			feeder = ""
 		}
-		p.Withdrawn.Add([]byte(r.on(feeder).Series), r.Time, value)
+		if p.twins[r] == nil {
+			p.Withdrawn.Add([]byte(r.on(feeder).Series), r.Time, value)
+		}
+		for _, given := range p.twins[r] {
+			p.Withdrawn.Add([]byte(r.on(given.feeder).Series), r.Time, given.value)
+		}
 	}
 }
 

@@ -83,6 +83,8 @@ type replies struct {
 	overtakenAt, beganBy, nextBeganBy whereabouts.Stamp
 	overtakenIn                       cluster.RangeID
 	refusedAt                         time.Duration
+	// turnedBack counts such answers.
+	turnedBack int
 	// shrinkBy, unless zero, means that it is to be cut if its attempts end by then.
 	shrinkBy time.Duration
 }
@@ -167,23 +169,23 @@ func (p *Piece) MaybeSaved() bool {
 func (p *Piece) InDoubt() bool { return p != nil && (p.outcome == unknown || p.whole.InDoubt()) }
 
 // prepare returns the next attempt.
-func (p *Piece) prepare(at route.Place, repeatable bool, kind whereabouts.Kind) protocol.WritePiece {
+func (p *Piece) prepare(at route.Place, r *Rounds) protocol.WritePiece {
 	// Whatever this range saves from now on has a greater index than known. The
 	// index of another range says nothing here, as two halves count on separately.
 	known := at.Committed()
-	if repeatable || !p.MaybeSaved() || known < p.since {
+	if r.Repeatable || !p.MaybeSaved() || known < p.since {
 		p.since = known
 	}
 	if p.proviso.in == at.Route.ID {
 		p.since = min(p.since, p.proviso.upTo)
 	}
 	next := protocol.WritePiece{
-		Range: at.Route.ID, Generation: at.Route.Generation(), Since: p.since, Seen: known, Registered: p.Registered, Kind: kind, Batch: p.Batch,
+		Range: at.Route.ID, Generation: at.Route.Generation(), Since: p.since, Seen: known, Registered: p.Registered, Kind: r.Kind, Batch: p.Batch,
 	}
-	if kind == whereabouts.Amend {
-		next.Seen = p.proviso.upTo
-	} else if p.overtakenIn == at.Route.ID {
+	if p.overtakenIn == at.Route.ID && r.Kind != whereabouts.Amend {
 		next.Seen, next.BeganBy = p.overtakenAt, p.beganBy
+	} else if r.needsChecks {
+		next.Seen = p.proviso.upTo
 	}
 	return next
 }

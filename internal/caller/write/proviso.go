@@ -11,6 +11,7 @@ import (
 
 // A write may depend on something that a delete can take away. A range refuses a piece whose Since precedes its last delete.
 // So such a piece names only an entry that was known before a check began, and no delete can come between the check and its saving.
+// Nor can another write of its keys, which may have followed a change that the check has missed. The leader turns the piece back for that.
 
 const (
 	// pointsPerCheck bounds a small piece, which can be checked and saved between two of a range's deletes.
@@ -25,6 +26,8 @@ type proviso struct {
 	upTo whereabouts.Stamp
 	// lapsed means that the range wants a later Since. void means that it has not saved any attempt so far, and never will.
 	lapsed, void bool
+	// failed means that a check has, while attempts were out that may yet show whether the piece is saved.
+	failed bool
 	// deletes counts the piece's checks that became void.
 	deletes int
 }
@@ -44,11 +47,13 @@ type Check struct {
 
 	piece  *Piece
 	allows proviso
+	// turnedBack is the piece's count when the check began.
+	turnedBack int
 }
 
 var errDeletedInDoubt = fmt.Errorf("%w: readings that it has with no feeder were deleted, or sent with one, while an attempt was unanswered", route.ErrUnavailable)
 
-// OnlyIfChecked has each piece wait for a Check, at first and after each delete in its range. It is for before the first Step.
+// OnlyIfChecked has each piece wait for a Check, at first, after each delete in its range, and whenever it is turned back. It is for before the first Step.
 func (w *Write) OnlyIfChecked(smallPieces bool) {
 	w.rounds.needsChecks, w.rounds.smallPieces = true, smallPieces
 }
@@ -69,7 +74,7 @@ func (w *Write) TakeChecks() (due []Check) {
 			allows.upTo = max(allows.upTo, p.proviso.upTo)
 		}
 		tooLarge := p.proviso.starved() && p.To-p.From > pointsPerCheck
-		due, points = append(due, Check{r.Points, p.From, p.To, tooLarge, r.unnamed(p), r.joinedIn(p), r.doubt, p, allows}), points+p.To-p.From
+		due, points = append(due, Check{r.Points, p.From, p.To, tooLarge, r.unnamed(p), r.joinedIn(p), r.doubt, p, allows, p.turnedBack}), points+p.To-p.From
 	}
 	return due
 }
@@ -89,8 +94,11 @@ func (w *Write) Checked(c Check, passed bool) (withdrawn bool) {
 	case p.IsSettled():
 	case passed:
 		p.proviso = c.allows
-	case p.MaybeSaved() && !p.proviso.void:
+		p.proviso.lapsed = p.turnedBack != c.turnedBack
+	case p.InDoubt() && !p.proviso.void:
 		w.rounds.Fail(errDeletedInDoubt)
+	case p.MaybeSaved() && !p.proviso.void:
+		p.proviso.lapsed, p.proviso.failed = true, true
 	default:
 		p.Settle()
 		withdrawn = true
@@ -102,6 +110,9 @@ func (w *Write) Checked(c Check, passed bool) (withdrawn bool) {
 func (r *Rounds) awaitsCheck(p *Piece, at route.Place) bool {
 	if p.state != checking && (p.proviso.in == at.Route.ID && !p.proviso.lapsed || p.AsksFirst(&r.Job.Env, at)) {
 		return false
+	}
+	if p.proviso.failed && !p.proviso.void && p.MaybeSaved() && !p.InDoubt() {
+		return true
 	}
 	if p.state != checking && r.encode(p) {
 		p.state, r.unchecked = checking, append(r.unchecked, p)

@@ -203,7 +203,7 @@ func (r *Rounds) Send() {
 			}
 		}
 		a.redirects = a.redirects || redirected
-		next := p.prepare(at, r.Repeatable, r.Kind)
+		next := p.prepare(at, r)
 		next.End, next.Restore, next.Joined, next.SampleWeight = r.reach(p, at), r.restore, r.joinedIn(p), r.sampleWeight
 		next.Onsets, next.Listed = p.onsets.of(next.Joined), p.listings.field(r.Job.Router)
 		if next.Tickets = r.Offers; r.Proxy != nil {
@@ -474,6 +474,8 @@ func (r *Rounds) takeResult(p *Piece, addr string, rt *cluster.Route, result *pr
 	case protocol.Overtaken:
 		if r.Kind == whereabouts.Amend {
 			p.proviso.refused(rt.ID, result.Index, false)
+		} else if r.needsChecks {
+			p.proviso.lapsed, p.turnedBack = true, p.turnedBack+1 // its next attempt may undo all that the leader has placed so far
 		}
 		r.Job.Router.HeardFromLeader(rt, leader, result.Index)
 		p.complaints.Note(addr, route.FaultText(fault))

@@ -46,6 +46,14 @@ func (w *Write) OnlyUnder(ids declared.IDs, points *batch.Builder) {
 	w.twins.expected, w.twins.probes = &ids, points
 }
 
+// RuledBy returns the ids that decide what the write saves, or nil if none do. It is for while its points are being sent.
+func (w *Write) RuledBy() *declared.IDs {
+	if w.twins.unconfirmed == nil {
+		return nil
+	}
+	return &w.twins.unconfirmed.IDs
+}
+
 func (t *twins) init(r *Rounds) {
 	t.rounds, t.ruled = r, t.expected != nil
 	if r.Kind == whereabouts.Points && r.Points.Len() > 1 && keys.PointSpace.Covers(r.SpanOf(0, r.Points.Len())) {

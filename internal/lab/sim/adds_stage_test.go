@@ -108,7 +108,7 @@ func (s *oneReading) save(p point, value float64) {
 		if err != nil {
 			return err
 		}
-		return c.Write(placed.Points, func(op *write.Write) { placed.Prepare(op, false) }, placed.Check)
+		return c.Write(placed.Points, func(op *write.Write) { placed.Prepare(op, settle.Terms{}) }, placed.Check)
 	})
 }
 

@@ -107,7 +107,7 @@ func TestDeletesOfOtherMetersStarveNoCorrection(t *testing.T) {
 					c.Erase(func(r *caller.Caller, net route.Network, patience time.Duration) *write.Erase {
 						return r.Erase(net, between, patience)
 					})
-				}}.Write(p.Points, func(write *write.Write) { p.Prepare(write, false) }, p.Check)
+				}}.Write(p.Points, func(write *write.Write) { p.Prepare(write, settle.Terms{}) }, p.Check)
 			}, func() { then(err) })
 		}))
 		if checks != 1 {

@@ -65,7 +65,7 @@ func (j *joiners) mustWriteBatch(fill func(*batch.Builder)) {
 		c.runErrand(time.Minute, func(cluster settle.Cluster) {
 			var p *settle.Placement
 			if p, err = settle.Place(&points, &settle.LookUp{Cluster: cluster}, &j.loners); err == nil {
-				err = cluster.Write(p.Points, func(write *write.Write) { p.Prepare(write, false) }, p.Check)
+				err = cluster.Write(p.Points, func(write *write.Write) { p.Prepare(write, settle.Terms{}) }, p.Check)
 			}
 		}, func() { then(err) })
 	})

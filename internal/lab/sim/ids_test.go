@@ -350,8 +350,20 @@ var idsBugs = []plantedBug{
 		new: "|| !BUG && t.unconfirmed != nil &&", story: "TestABatchWithTwinsFailsIfIDsBecomeUniqueMeanwhile",
 	},
 	{
-		name: "correct one holder while no payer amends", file: "caller/settle/place.go", old: "if p.ruled.Len() > 0",
-		new: "if !BUG && p.ruled.Len() > 0", story: "TestACorrectionWithNoFeederReachesEveryHolderOrFails",
+		name: "correct one holder while no payer amends", file: "caller/settle/place.go", old: "case p.ruled.Len() > 0",
+		new: "case !BUG && p.ruled.Len() > 0", story: "TestACorrectionWithNoFeederReachesEveryHolderOrFails",
+	},
+	{
+		name: "forget the ids of withdrawn twins", file: "caller/settle/place.go", old: "case earlier.ids != nil:",
+		new: "case !BUG && earlier.ids != nil:", story: "TestTwinsThatArePlacedAgainHeedTheEndOfUniqueIDs",
+	},
+	{
+		name: "send a correction again with no new look", file: "caller/write/rounds.go", old: "} else if r.needsChecks {",
+		new: "} else if !BUG && r.needsChecks {", story: "TestALateCorrectionWithNoFeederMeetsASecondHolder",
+	},
+	{
+		name: "name an entry from after a correction's check", file: "caller/write/piece.go", old: "} else if r.needsChecks {",
+		new: "} else if r.needsChecks && (!BUG || r.Kind == whereabouts.Amend) {", story: "TestACorrectionMeetsASecondHolderThatCameJustAfterItsCheck",
 	},
 	{
 		name: "check by the ids of an earlier look", file: "caller/settle/holders.go", old: "l.Standing = scan.Standing{}",

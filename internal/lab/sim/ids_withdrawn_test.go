@@ -10,18 +10,28 @@ import (
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/caller/settle"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
 
 // The first round merges the twins on the named feeder, and withdraws them with a correction whose reading is deleted.
-// The second has only the merged point, and so does not ask for the rule of ids.
-func TestKnownBugMergedTwinsThatArePlacedAgainMissAChangeOfIDs(t *testing.T) {
+func TestMergedTwinsThatArePlacedAgainHeedAChangeOfIDs(t *testing.T) {
+	withdrawTwins(t, declared.IDsUndeclared, "")
+}
+
+// The first round gives both the later value, so the second cannot tell that they differed.
+func TestTwinsThatArePlacedAgainHeedTheEndOfUniqueIDs(t *testing.T) {
+	withdrawTwins(t, declared.IDsUnique, "30")
+}
+
+func withdrawTwins(t *testing.T, ids declared.IDs, second string) {
 	t.Parallel()
-	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
+	must(t, symptomOf(t, calm, func(w *world) error {
 		d := w.newJoiners(declared.IDsUndeclared).newDeclarer()
+		if ids != declared.IDsUndeclared {
+			d.must(ids)
+		}
 		unnamed, corrected := d.point("", 0, 0), d.point("20", 1, 0)
 		d.mustWrite(unnamed)
 		d.mustWrite(corrected)
@@ -42,7 +52,7 @@ func TestKnownBugMergedTwinsThatArePlacedAgainMissAChangeOfIDs(t *testing.T) {
 		}
 		var outcome error
 		written := false
-		d.write(c, []point{d.point("20", 0, 0), unnamed, d.point("", 1, 0)}, func(err error) { outcome, written = err, true })
+		d.write(c, []point{d.point("20", 0, 0), d.point(second, 0, 0), d.point("", 1, 0)}, func(err error) { outcome, written = err, true })
 		w.until("the first round is on its way", func() bool { return held })
 		w.complain(w.await(func(then func(error)) { d.delete(d.clients[0], corrected, then) }))
 		deleted, held = true, false

@@ -15,7 +15,6 @@ import (
 	"meterline/internal/caller/settle"
 	"meterline/internal/caller/write"
 	"meterline/internal/cluster/turns"
-	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/node/replica"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
@@ -179,7 +178,7 @@ func (j *joiners) write(c *client, points []point, then func(error)) {
 	builder, sent := j.book.begin(points)
 	var err error
 	c.runErrand(cmp.Or(c.errandLimit, time.Minute), func(cluster settle.Cluster) {
-		var doubt whereabouts.Stamp
+		var terms settle.Terms
 		for round := 0; err == nil && builder.Len() > 0; round++ {
 			var p *settle.Placement
 			if p, err = settle.Place(builder, &settle.LookUp{Cluster: cluster}, &j.loners); err != nil {
@@ -187,12 +186,11 @@ func (j *joiners) write(c *client, points []point, then func(error)) {
 				return
 			}
 			err = cluster.Write(p.Points, func(op *write.Write) {
-				op.InDoubtSince(doubt)
-				if p.Prepare(op, false); c.leastStride > 0 {
+				if p.Prepare(op, terms); c.leastStride > 0 {
 					op.WhileItProgresses(c.leastStride, func() time.Duration { return cmp.Or(c.timeout, writeTimeout) })
 				}
 			}, p.Check)
-			builder, doubt, sent.refused = &p.Withdrawn, p.Doubt, round == 0 && errors.Is(err, route.ErrRefused)
+			builder, terms, sent.refused = &p.Withdrawn, p.Terms, round == 0 && errors.Is(err, route.ErrRefused)
 		}
 	}, func() {
 		j.w.logf("a joiner wrote %v from %v: %v", points, sent.first, err)

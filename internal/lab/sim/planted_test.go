@@ -83,8 +83,8 @@ var otherBugs = []plantedBug{
 		new: "return listed || BUG", seeds: plainSeeds,
 	},
 	{
-		name: "believe a sample of a batch's meters", file: "caller/settle/place.go", old: "holders[r] == nil)",
-		new: "holders[r] == nil || BUG && p.blind)", story: "TestACorrectionThatASampleMissesStillReachesItsFeeder",
+		name: "believe a sample of a batch's meters", file: "caller/settle/place.go", old: "|| holders == nil ||",
+		new: "|| holders == nil || BUG && p.blind ||", story: "TestACorrectionThatASampleMissesStillReachesItsFeeder",
 	},
 	{
 		name: "store points that have expired", file: "node/replica/erase.go", old: "points = points.From(retention.Horizon)",

@@ -95,7 +95,7 @@ func (j *joiners) writeUnwarily(c *client, points []point, then func(error)) {
 	j.write(c, points, then)
 }
 
-type findsLoners struct{ settle.Finder }
+type findsLoners struct{}
 
 func (findsLoners) Holders([]settle.Reading, bool) (settle.Holders, error) {
 	return settle.Holders{Alone: true}, nil
