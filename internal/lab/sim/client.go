@@ -14,6 +14,7 @@ import (
 	"meterline/internal/caller"
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/scan"
 	"meterline/internal/caller/write"
 	"meterline/internal/node/replica"
 	"meterline/internal/points/batch"
@@ -40,8 +41,9 @@ type client struct {
 	heardOf []string
 	// latest is the time of its newest readings.
 	latest int64
-	// answer is that of its last query.
+	// answer and gaps are those of its last query.
 	answer []reading
+	gaps   []scan.Gap
 	busy   bool
 	// contested says that its last write was left in doubt, and had a point that was corrected or deleted.
 	contested bool
@@ -402,7 +404,7 @@ func (c *client) query(request read.Request, then func(error)) {
 	}
 	c.run(query, math.MaxInt64/2, collect, func() {
 		_, err := query.Outcome()
-		c.answer = answer
+		c.answer, c.gaps = answer, query.Gaps()
 		w.logf("client %d read %v %v: %d points, %d gaps, %v", c.number, request.Meters, request.Spans, len(answer), len(query.Gaps()), err)
 		w.logValue("its points", answer)
 		for _, gap := range query.Gaps() {

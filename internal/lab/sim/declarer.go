@@ -38,12 +38,14 @@ func RunDeclaring(seed uint64, trace io.Writer) (Counts, error) {
 			j.work(c)
 		}
 		d := j.newDeclarer()
+		w.declarer = d
 		d.work()
 		w.storm()
 		w.heal()
 		j.stopped, w.holdsUpJobs = true, nil
-		w.runUntil(2*time.Minute, func() bool { return !d.client.busy })
+		w.runUntil(2*time.Minute, func() bool { return !d.client.busy && j.idle() })
 		d.must(j.book.latest().ids)
+		d.endDisputes()
 		j.finish()
 	})
 }
@@ -72,13 +74,14 @@ func (d *declarer) change(c *client, ids declared.IDs, then func(error)) *errand
 	var err error
 	return c.runErrand(5*time.Minute, func(cluster settle.Cluster) {
 		steps := declaring.Declarer{Cluster: cluster, Setting: d, Reached: cmp.Or[format.Speaker](d.reached, c.router), AwaitSurvey: func() error { return settle.AwaitSurvey(cluster) }}
-		read, change := d.state, declared.Change{IDs: &ids}
+		read, change, began := d.state, declared.Change{IDs: &ids}, d.book.tick()
 		value, _ := json.Marshal(change)
 		if err = steps.Prepare(read, change); err == nil {
 			err = d.Replace(read, string(value))
 		}
 		if err == nil {
 			d.book.beginRule(ids)
+			d.book.latest().prepared = cmp.Or(d.book.latest().prepared, began)
 			_, err = steps.Spread()
 		}
 		if err == nil {
@@ -125,16 +128,11 @@ func (d *declarer) work() {
 	})
 }
 
+// holdUpJobs is a delay of messages, and so stops in a lull as others do.
 func (d *declarer) holdUpJobs() {
 	w := d.w
 	if method, until := pick(d.client, protocol.MethodScan, protocol.MethodWrite, protocol.MethodTicket), w.now+d.client.upTo(3*time.Second); d.client.chance(0.5) {
-		w.holdsUpJobs = func(call *route.Call) bool {
-			held := call.Method == method && w.now < until
-			if held {
-				w.jobHeldAt = w.now
-			}
-			return held
-		}
+		w.holdsUpJobs = func(call *route.Call) bool { return call.Method == method && w.now < until && !w.lull }
 	}
 }
 

@@ -253,10 +253,14 @@ func (j *joiners) read(c *client, request read.Request, then func(error)) {
 	})
 }
 
+func (j *joiners) idle() bool {
+	return !slices.ContainsFunc(j.clients, func(c *client) bool { return c.busy })
+}
+
 // finish requires service, and that nothing is left unsettled.
 func (j *joiners) finish() {
 	j.stopped = true
-	j.w.runUntil(2*time.Minute, func() bool { return !slices.ContainsFunc(j.clients, func(c *client) bool { return c.busy }) })
+	j.w.runUntil(2*time.Minute, j.idle)
 	j.w.runFor(5 * time.Second) // for the late calls
 	j.insist("reading all feeders", func(c *client, then func(error)) { j.read(c, allJoined(), then) })
 	j.w.complain(j.book.checkOneValue(j.clients[0].answer))

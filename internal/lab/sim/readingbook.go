@@ -37,6 +37,8 @@ func (a *act) before(other *act) bool { return a.ended != 0 && a.ended < other.b
 type rule struct {
 	act
 	ids declared.IDs
+	// prepared is when the command that stored it began.
+	prepared moment
 }
 
 type sentBatch struct {
@@ -67,7 +69,7 @@ func (b *readingBook) latest() *rule { return &b.rules[len(b.rules)-1] }
 
 func (b *readingBook) beginRule(ids declared.IDs) {
 	if len(b.rules) == 0 || b.latest().ids != ids {
-		b.rules = append(b.rules, rule{act{began: b.tick()}, ids})
+		b.rules = append(b.rules, rule{act: act{began: b.tick()}, ids: ids})
 	}
 }
 

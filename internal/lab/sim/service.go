@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"meterline/internal/caller/read"
-	"meterline/internal/caller/route"
 	"meterline/internal/cluster"
 	"meterline/internal/points/keys"
 )
@@ -70,6 +69,10 @@ func (w *world) tryService(when string) error {
 		err := call(query)
 		if err != nil && reader.restartIfStranded() {
 			err = call(query)
+		}
+		if says(err, disputeMark) && w.declarer != nil {
+			w.counts["reads of service that met a dispute"]++
+			_, err = w.declarer.readAroundDisputes(reader, request)
 		}
 		return err
 	}
@@ -250,13 +253,7 @@ func (w *world) requireServiceInLull() {
 	w.weather.loss, w.weather.straggling = 0, 0
 	w.runFor(failoverLimit)
 	armed := slices.DeleteFunc(w.running(), func(m *machine) bool { return !m.failing && m.trap == nil })
-	began := w.now
 	err := w.tryService("in the storm")
-	// That delay does not stop, and can outlast a saved write's wait for its debt. The promises allow this end, once the writer is forgotten.
-	if w.jobHeldAt > began+time.Second && says(err, route.ErrUnknown.Error()) && says(err, "not in the retry table") {
-		w.counts["writers forgotten while a job was held up"]++
-		err = w.tryService("in the storm")
-	}
 	if over, struck := w.lateFailover(armed, err); struck {
 		w.counts["faults that struck during a check"]++
 		w.runFor(over - w.now)

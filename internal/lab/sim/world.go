@@ -77,8 +77,8 @@ type world struct {
 	holdsUpJobs func(*route.Call) bool
 	// holdsUpRaises has the calls that raise the era wait.
 	holdsUpRaises bool
-	// jobHeldAt is when a declarer last did so.
-	jobHeldAt time.Duration
+	// declarer is set if the ids change throughout the run.
+	declarer *declarer
 	errands   []*errand
 	// compactFrom puts off all compaction, and verifyFrom the reading of files after a start.
 	compactFrom, verifyFrom time.Duration
