@@ -21,11 +21,32 @@ The first factor was ten, and gave a measured 12 for 32 in `TestAStepThatIsRefil
 **Costs.** A delete by feeder reads its exchanges once more, unless ids are unique, and writes and judges again those that it spares. In the simulator, a delete of 42 meters with two exchanges each takes 76 scans, and took 45. It was not timed on processes.
 A record that 0.6.0 spared outlasts its meter if its printed readings were corrected.
 
-**What no rule can mend,** since the bytes are those of the opposite case:
+## A shifted refiling with no break
 
-- A refiling that shifts the values by more than a leg, while the register shows no break at the exchange or has no step there yet, is a namesake. Keeping every such record would leave behind the exchanges of every erased feeder whose ids others share.
-- A namesake whose later step could plausibly have passed through the exchange is a refiling under way, and is marked. So is any namesake's if the record has no prints.
+A register that goes on across its exchange, and is refiled with an offset or in another unit, looked like a namesake. The delete took its exchange, and the step stayed measured without it.
+
+| option | |
+|---|---|
+| Refuse a delete whenever another feeder has the register | With reused ids that is every delete by feeder. |
+| Keep every such record | An erased feeder would leave its exchanges wherever others share its ids. |
+| **Compare the steps** | A shift or a scale keeps their proportions, and two meters' hardly do. |
+
+So a delete compares up to six readings around the exchange, at the times that both feeders have. If every difference agrees within a hundredth, it stores a print of the other feeder's reading **before** it removes any, so that a repeat finds it too.
+That print is salted. It keeps the record and marks the step, but never lets the exchange count: its two readings are in the old unit. A first try used a plain print, and only where a leg ran backwards. It left steps unmarked that came after the delete.
+
+Two tests had namesakes with exactly the same even steps as the deleted meter, and the known bug's test differed from them only in its offset. Such readings now get the safe outcome, and those namesakes have uneven steps.
+
+**Cost.** The first look also reads the other feeders of shared ids, in the same scans.
+
+## What no rule can mend
+
+The bytes are those of the opposite case.
+
+- New values that keep neither the old ones, their proportions nor the exchange's break are a namesake's. So is a single step that is both shifted and scaled, as any step is of any other.
+  A delete also has no proportions to go by if it could not read the exchanges in time, and its readings are gone when it is repeated.
+- A namesake whose later step could plausibly have passed through the exchange is marked. It has the inputs of a refiling with corrections, whose step comes after the delete: 10 and 60 for 100 and 101, and then 160.
+  One has used 100, and the other 100.25. No measured figure is right for both, so the mark is the only right answer. To store the deleted readings' verdict would trade it for a wrong figure.
 
 **Tests.** `TestADeleteLeavesAnotherFeedersExchangeThatHasLostAllItsReadings`, `TestAnExchangeOutlastsARefilingThatShiftsItsValues` and `TestADeletedFeedersExchangeLeavesItsNamesakeMeasured` fail without the fixes.
 `TestTwoDeletesAtOnceLeaveNoExchangeOfAnErasedMeter`, `TestAnUnnotedExchangeGoesWithTheReadingsThatHaveItsPrints` and `TestReadingsThatAreRefiledWithSmallCorrectionsKeepTheirExchange` hold what must not change.
-`TestKnownBugAShiftedRefilingWithNoBreakLosesItsExchange` and `TestKnownBugADeletedFeedersExchangeMarksANamesakesPlausibleStep` show the two that remain.
+`TestAnExchangeOutlastsAShiftedRefilingWithNoBreak` has the shifts, and `TestKnownBugADeletedFeedersExchangeMarksANamesakesPlausibleStep` the mark that remains.

@@ -1,6 +1,6 @@
 # Merged twins miss a change of ids
 
-**Open.** Found by the simulator, with `--ids --seed 4294969449` at b053692f. That seed passes now, but only by its timing: a story still shows the bug.
+Found by the simulator, with `--ids --seed 4294969449` at b053692f.
 
 **How it showed.** The empty feeder held 5. A batch gave that reading 9 under a feeder and then 10 under none, and was acknowledged while ids became per feeder. The feeder then had 10, and the empty one still 5.
 Undeclared ids would have left only the feeder's 10. Ids per feeder would have left 9 and 10.
@@ -11,26 +11,26 @@ Undeclared ids would have left only the feeder's 10. Ids per feeder would have l
 2. Another point of the piece fails its check, and the whole piece is withdrawn. `Placement.withdraw` returns the merged point, under the named feeder.
 3. The next round sees no twins, and asks nothing. If ids become per feeder before its debt is paid, the older copy is never dropped.
 
-| option | why not yet |
-|---|---|
-| Withdraw the twins as they were given, in their order | Probably the fix. The client counts what it has sent as points less withdrawn ones, which must change with it, and there was no time to run the seeds. |
-| Carry the rule to the next round, as the doubt is carried | It changes the client's batch and each loop that places points. |
-| Fail a write whose merged twins are withdrawn | It would refuse ordinary writes while no ids change. |
+**Fix.** A write that went by a rule of ids leaves it to the next round, with its doubt, in `settle.Terms`. That round asks before and after, and fails if the ids differ.
+
+To withdraw the twins as they were given had seemed enough. It is not with unique ids: there the first round gives all twins the last value, some may be saved with it, and the rest must not go back to their own.
+With undeclared ids they are withdrawn as given too, so that a second holder refuses only the point with no feeder. To fail every write whose twins are withdrawn would refuse ordinary ones.
 
 **Wrong guess.** That the named feeder's range had heard of the change and the empty feeder's had not. Stories of that order were refused or right, and the seed had both in one range.
 [The earlier fix](a-write-went-by-neither-rule-of-ids.md) does not apply, since the second round has no twins.
 
-**Test.** `internal/lab/sim/ids_withdrawn_test.go`.
+**Tests.** `internal/lab/sim/ids_withdrawn_test.go`, for both kinds of ids.
 
 ## The other failures of `--gather --ids`
 
-The two earlier runs had 15 more failures, on 13 seeds. None reported a wrong value. They are sorted here by their messages alone, and none was traced, so it is not known whether the system or the check of service is at fault.
+Two earlier runs had 15 more failures on 13 seeds, and none was a wrong value. Timing had changed since. Of 150 seeds from 4294969400, three now failed, and both of their kinds were faults of the check.
 
-| message | seeds, less 4294969000 |
-|---|---|
-| A read is refused while a node is `ridding the empty feeder of replaced copies` | 404, 411, 437, 455, 457 |
-| A read is refused for a write `that has yet to reach their meters' other feeders` | 303 |
-| A read is refused for `readings with one value under a feeder and another under none`, in all but 309 at the run's end | 300, 309, 384, 390, 429, 475 |
-| A write's outcome is unknown at its deadline | 318 twice, 404 |
+| message | seeds | cause |
+|---|---|---|
+| A node is `ridding the empty feeder of replaced copies` | 457, 495 | The admin of the run holds up the calls of surveys and payers for up to 3 s. That went on during the check of service, though every other delay stops for it. In 457 the survey's own scans got `no answer`. |
+| `readings with one value under a feeder and another under none` | 452 | Two writes gave a reading those while a command ended ids per feeder. Both were sound under the old rule, and nothing tells which is newer. The manual says that it is marked until it is written again, and nobody did that. |
 
-Each was run once more when this was written, and only 457 failed, as before. Timing has changed since, so that does not show that the others are mended. No new seeds were run.
+The hold now stops in a lull. That should also be the cause of the earlier refusal for a debt and of the unknown outcomes, since a held payer gives both; their excuse has gone.
+A mark is accepted only on a reading that was sent with a feeder and with none, once during such a command. All else must be read, and at the end the reading is written again and must be served.
+
+After that, 500 seeds from 4294969300 passed. They had 199 checks of service in a storm, of which 3 met a mark, and 17 readings were written again.
