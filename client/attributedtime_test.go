@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"meterline/client"
@@ -18,8 +17,8 @@ import (
 )
 
 func TestATotalByAttributesEndsAtThePresentThoughAChangeIsDue(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f, db := startUniqueOnVirtualTime(t)
+	onVirtualTime(t, func(t *testing.T) {
+		f, db := startUnique(t)
 		now := time.Now().Truncate(time.Second)
 		f.loadEvery(keys.Series{Feeder: "1", Meter: "7", Channel: "kw"}, now.Add(-47*time.Hour-time.Minute).UnixNano(), time.Hour, 48, func(int) float64 { return 4 })
 		w := &town{t: t, db: db, ordinary: true, rows: []attribute.Row{{Meter: "7", Values: []string{"a"}}, {Meter: "7", From: now.Add(15 * time.Minute), Values: []string{"b"}}}}
@@ -39,8 +38,8 @@ func TestAPartialAnswerByAttributesWaitsOnceForARange(t *testing.T) {
 		"points": {}, "summaries": {Source: plan.Summaries}, "increases": {Source: plan.Increases, Per: plan.PerMeter},
 		"total": {Source: plan.Loads}, "increase by feeder": {Source: plan.Increases, Per: plan.PerFeeder},
 	} {
-		synctest.Test(t, func(t *testing.T) {
-			f, db := startUniqueOnVirtualTime(t)
+		onVirtualTime(t, func(t *testing.T) {
+			f, db := startUnique(t)
 			w := &town{t: t, db: db}
 			for meter := range 20 {
 				p.Select.Meters = append(p.Select.Meters, fmt.Sprint(meter))
@@ -91,8 +90,8 @@ func TestATotalByAttributesCountsOnceWhatAnIDOnManyFeedersHasRefiled(t *testing.
 func refileDuringTotals(t *testing.T, formerFeeders int) (wrong error) {
 	for _, feeders := range [][2]string{{"1", "2"}, {"2", "1"}} {
 		for before, refiled := 0, true; refiled && wrong == nil; before++ {
-			synctest.Test(t, func(t *testing.T) {
-				f, db := startOnVirtualTime(t, 5)
+			onVirtualTime(t, func(t *testing.T) {
+				f, db := start(t, 5)
 				file := func(feeder string, first, slots int) {
 					f.loadEvery(keys.Series{Feeder: feeder, Meter: "7", Channel: "kwh"}, slotTime(first), townSlot, slots, func(i int) float64 { return float64(1000 + first + i) })
 				}

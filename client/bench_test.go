@@ -83,7 +83,7 @@ func BenchmarkQuery(b *testing.B) {
 		{"feeder-hour", oneFeeder, 1000, 360},
 		{"feeder-5-minutes", oneFeeder, 1500, 30},
 	} {
-		f, c := start(b, 5)
+		f, c := startOnSockets(b, 5)
 		loadFeeder(b, f, shape.meters, shape.slots)
 		replay(f)
 		b.Run(shape.name, func(b *testing.B) {
@@ -136,7 +136,7 @@ func (d *bareDecoder) decode(b *testing.B, frame []byte) {
 // BenchmarkDirectory reads one meter's hour, finding its feeder in three ways.
 func BenchmarkDirectory(b *testing.B) {
 	const count = 2000
-	f, c := start(b, 5)
+	f, c := startOnSockets(b, 5)
 	loadFeeder(b, f, count, 360)
 	replay(f)
 	for i := range count {
@@ -156,7 +156,7 @@ func BenchmarkDirectory(b *testing.B) {
 		})
 	})
 	b.Run("no-directory", func(b *testing.B) {
-		f, c := start(b, 5)
+		f, c := startOnSockets(b, 5)
 		loadFeeder(b, f, 1, 360)
 		replay(f)
 		timeQueries(b, func() *client.Rows { return c.Query(b.Context(), oneFeeder) })
@@ -167,7 +167,7 @@ func BenchmarkDirectory(b *testing.B) {
 func BenchmarkFanOut(b *testing.B) {
 	for _, ranges := range []int{1, 10, 100, 1000} {
 		b.Run(fmt.Sprint(ranges, "-ranges"), func(b *testing.B) {
-			f, c := start(b, 5)
+			f, c := startOnSockets(b, 5)
 			loadFeeder(b, f, 1000, 360)
 			for i := 1; i < ranges; i++ {
 				f.Split(keys.Meter("14", fmt.Sprint(i*1000/ranges)).Start)
@@ -187,7 +187,7 @@ func BenchmarkWrite(b *testing.B) {
 		"scattered": func(int) (int, int, int) { return random.IntN(27_000), random.IntN(40_000_000), 0 },
 	} {
 		b.Run(name, func(b *testing.B) {
-			f, c := start(b, 12)
+			f, c := startOnSockets(b, 12)
 			for feeder := 0; feeder < 27_000; feeder += 540 {
 				f.Split(keys.Feeders(fmt.Sprint(feeder), "").Start)
 				f.Move(keys.Feeders(fmt.Sprint(feeder), "").Start)
@@ -212,4 +212,9 @@ func BenchmarkWrite(b *testing.B) {
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(points)), "ns/point")
 		})
 	}
+}
+
+func startOnSockets(b *testing.B, nodes int) (*fake, *client.Client) {
+	f := newFakeOnSockets(b, nodes, plain)
+	return f, f.client(b, client.Config{})
 }

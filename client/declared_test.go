@@ -8,7 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"meterline/client"
@@ -177,17 +176,19 @@ func TestDeclaredIncreasesAreWhatWasUsed(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(25) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			f, truths := newRandomFleet(t, seed), map[string]knownUse{}
-			must(t, f.client.DeclareChannel(t.Context(), client.Channel{Name: "kwh", Kind: client.KindLoad}))
-			for _, meter := range fleetMeters {
-				truths[meter] = f.addRegister(meter)
-			}
-			for range 3 {
-				for _, q := range everySelection(f.anyWindow()) {
-					q.Increase = true
-					f.expectMeasured(q, fleetMeters, func(meter string, from, to time.Time) float64 { return truths[meter].usedIn(from, to) })
+			onVirtualTime(t, func(t *testing.T) {
+				f, truths := newRandomFleet(t, seed), map[string]knownUse{}
+				must(t, f.client.DeclareChannel(t.Context(), client.Channel{Name: "kwh", Kind: client.KindLoad}))
+				for _, meter := range fleetMeters {
+					truths[meter] = f.addRegister(meter)
 				}
-			}
+				for range 3 {
+					for _, q := range everySelection(f.anyWindow()) {
+						q.Increase = true
+						f.expectMeasured(q, fleetMeters, func(meter string, from, to time.Time) float64 { return truths[meter].usedIn(from, to) })
+					}
+				}
+			})
 		})
 	}
 }
@@ -220,27 +221,29 @@ func TestADeclaredIntervalSetsTheHoldOfALoad(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(25) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			f, truths := newRandomFleet(t, seed), map[string]knownUse{}
-			must(t, f.client.DeclareChannel(t.Context(), client.Channel{Name: "kw", Kind: client.KindLoad, Interval: 20 * time.Minute}))
-			must(t, f.client.DeclareChannel(t.Context(), client.Channel{Name: "kw", FirstMeter: "8", LastMeter: "10", Kind: client.KindLoad, Interval: 14 * time.Hour}))
-			for i, meter := range fleetMeters {
-				interval := 20 * time.Minute
-				if 1 <= i && i <= 3 {
-					interval = 14 * time.Hour
+			onVirtualTime(t, func(t *testing.T) {
+				f, truths := newRandomFleet(t, seed), map[string]knownUse{}
+				must(t, f.client.DeclareChannel(t.Context(), client.Channel{Name: "kw", Kind: client.KindLoad, Interval: 20 * time.Minute}))
+				must(t, f.client.DeclareChannel(t.Context(), client.Channel{Name: "kw", FirstMeter: "8", LastMeter: "10", Kind: client.KindLoad, Interval: 14 * time.Hour}))
+				for i, meter := range fleetMeters {
+					interval := 20 * time.Minute
+					if 1 <= i && i <= 3 {
+						interval = 14 * time.Hour
+					}
+					truths[meter] = f.addLoad(meter, interval)
 				}
-				truths[meter] = f.addLoad(meter, interval)
-			}
-			for i := range 4 {
-				window := f.anyWindow()
-				if window.Total = true; i%2 == 0 {
-					window.To = window.From.Add(time.Hour)
+				for i := range 4 {
+					window := f.anyWindow()
+					if window.Total = true; i%2 == 0 {
+						window.To = window.From.Add(time.Hour)
+					}
+					for _, q := range everySelection(window) {
+						f.expectMeasured(q, fleetMeters, func(meter string, from, to time.Time) float64 {
+							return truths[meter].usedIn(from, to) / to.Sub(from).Seconds()
+						})
+					}
 				}
-				for _, q := range everySelection(window) {
-					f.expectMeasured(q, fleetMeters, func(meter string, from, to time.Time) float64 {
-						return truths[meter].usedIn(from, to) / to.Sub(from).Seconds()
-					})
-				}
-			}
+			})
 		})
 	}
 }
@@ -264,8 +267,8 @@ func daysIncrease(ctx context.Context, t *testing.T, c *client.Client) (day clie
 
 func TestAnIncreaseUsesMoreExchangesThanFitACall(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) { // since the model can take seconds over each scan
-		f, c := startOnVirtualTime(t, 5)
+	onVirtualTime(t, func(t *testing.T) { // since the model can take seconds over each scan
+		f, c := start(t, 5)
 		f.Shape(f.BlockPoints, 1<<16)
 		exchanges := make([]client.Exchange, 10_000)
 		for i := range exchanges {
@@ -281,37 +284,39 @@ func TestAnIncreaseUsesMoreExchangesThanFitACall(t *testing.T) {
 
 // Other queries keep a read of the declarations under way, which may have begun too early for this one.
 func TestAQueryUsesEveryDeclarationThatCameBeforeIt(t *testing.T) {
-	f, c := start(t, 5)
-	admin, net := f.client(t, client.Config{}), client.Channel{Name: "kwh", Kind: client.KindNet}
-	f.loadDay("1", 500, 498, 496)
-	var others sync.WaitGroup
-	var done atomic.Bool
-	defer others.Wait()
-	defer done.Store(true)
-	f.on(protocol.MethodScan, func(call call) ([][]byte, error) {
-		frames, err := f.honest(call)
-		if readsSettings(call) {
-			time.Sleep(time.Duration(rand.IntN(2)) * 10 * time.Millisecond)
-		}
-		return frames, err
-	})
-	for range 2 {
-		others.Go(func() {
-			for !done.Load() {
-				daysIncrease(t.Context(), t, c)
+	onVirtualTime(t, func(t *testing.T) {
+		f, c := start(t, 5)
+		admin, net := f.client(t, client.Config{}), client.Channel{Name: "kwh", Kind: client.KindNet}
+		f.loadDay("1", 500, 498, 496)
+		var others sync.WaitGroup
+		var done atomic.Bool
+		defer others.Wait()
+		defer done.Store(true)
+		f.on(protocol.MethodScan, func(call call) ([][]byte, error) {
+			frames, err := f.honest(call)
+			if readsSettings(call) {
+				time.Sleep(time.Duration(rand.IntN(2)) * 10 * time.Millisecond)
 			}
+			return frames, err
 		})
-	}
-	for range 15 {
-		must(t, admin.DeclareChannel(t.Context(), net))
-		if day := daysIncrease(t.Context(), t, c); day.Sum != -4 || day.Estimated != 0 {
-			t.Fatalf("once declared, it is %+v", day)
+		for range 2 {
+			others.Go(func() {
+				for !done.Load() {
+					daysIncrease(t.Context(), t, c)
+				}
+			})
 		}
-		must(t, admin.WithdrawChannel(t.Context(), net))
-		if day := daysIncrease(t.Context(), t, c); day.Estimated != 1 {
-			t.Fatalf("once withdrawn, it is %+v", day)
+		for range 15 {
+			must(t, admin.DeclareChannel(t.Context(), net))
+			if day := daysIncrease(t.Context(), t, c); day.Sum != -4 || day.Estimated != 0 {
+				t.Fatalf("once declared, it is %+v", day)
+			}
+			must(t, admin.WithdrawChannel(t.Context(), net))
+			if day := daysIncrease(t.Context(), t, c); day.Estimated != 1 {
+				t.Fatalf("once withdrawn, it is %+v", day)
+			}
 		}
-	}
+	})
 }
 
 func readsSettings(c call) bool {
@@ -320,29 +325,31 @@ func readsSettings(c call) bool {
 
 func TestWhileDeclarationsCannotBeReadFiguresComeAsEstimated(t *testing.T) {
 	t.Parallel()
-	f, c := start(t, 5)
-	f.Split(keys.EmptyFeeder.Start)
-	f.loadDay("1", 500, 498, 496)
-	f.loadDay("2", 500, 505, 510)
-	must(t, c.DeclareChannel(t.Context(), client.Channel{Name: "kwh", Kind: client.KindNet}))
-	if day := daysIncrease(t.Context(), t, c); day.Sum != 6 || day.Estimated != 0 {
-		t.Errorf("at first it is %+v", day)
-	}
-	f.on(protocol.MethodScan, func(call call) ([][]byte, error) {
-		if readsSettings(call) {
-			return answer(&protocol.ScanFrame{Last: true, Fault: protocol.Fault{Code: protocol.Unavailable}})
+	onVirtualTime(t, func(t *testing.T) {
+		f, c := start(t, 5)
+		f.Split(keys.EmptyFeeder.Start)
+		f.loadDay("1", 500, 498, 496)
+		f.loadDay("2", 500, 505, 510)
+		must(t, c.DeclareChannel(t.Context(), client.Channel{Name: "kwh", Kind: client.KindNet}))
+		if day := daysIncrease(t.Context(), t, c); day.Sum != 6 || day.Estimated != 0 {
+			t.Errorf("at first it is %+v", day)
 		}
-		return f.honest(call)
+		f.on(protocol.MethodScan, func(call call) ([][]byte, error) {
+			if readsSettings(call) {
+				return answer(&protocol.ScanFrame{Last: true, Fault: protocol.Fault{Code: protocol.Unavailable}})
+			}
+			return f.honest(call)
+		})
+		if day := daysIncrease(t.Context(), t, c); day.Sum != 6 || day.Count != 2 || day.Estimated != 2 {
+			t.Errorf("by the last that were read, it is %+v", day)
+		}
+		// Its patience would use up the whole time.
+		ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+		defer cancel()
+		if day := daysIncrease(ctx, t, f.client(t, client.Config{Patience: time.Minute})); day.Estimated != 2 {
+			t.Errorf("for a new client, it is %+v", day)
+		}
 	})
-	if day := daysIncrease(t.Context(), t, c); day.Sum != 6 || day.Count != 2 || day.Estimated != 2 {
-		t.Errorf("by the last that were read, it is %+v", day)
-	}
-	// Its patience would use up the whole time.
-	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
-	defer cancel()
-	if day := daysIncrease(ctx, t, f.client(t, client.Config{Patience: time.Minute})); day.Estimated != 2 {
-		t.Errorf("for a new client, it is %+v", day)
-	}
 }
 
 // The settings' range has just failed a query, and is back only once the next has come to its points.
@@ -355,64 +362,70 @@ func TestAFigureThatOutlastsAnOutageGoesByTheDeclarations(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f, c := start(t, 5)
-			f.Split(keys.EmptyFeeder.Start)
-			f.loadDay("1", 500, 498, 496)
-			must(t, f.client(t, client.Config{}).DeclareChannel(t.Context(), client.Channel{Name: "kwh", Kind: client.KindNet}))
-			var back, returning atomic.Bool
-			f.on(protocol.MethodScan, func(call call) ([][]byte, error) {
-				switch {
-				case !readsSettings(call):
-					if returning.Swap(false) {
-						time.AfterFunc(settings.lag, func() { back.Store(true) })
+			onVirtualTime(t, func(t *testing.T) {
+				f, c := start(t, 5)
+				f.Split(keys.EmptyFeeder.Start)
+				f.loadDay("1", 500, 498, 496)
+				must(t, f.client(t, client.Config{}).DeclareChannel(t.Context(), client.Channel{Name: "kwh", Kind: client.KindNet}))
+				var back, returning atomic.Bool
+				f.on(protocol.MethodScan, func(call call) ([][]byte, error) {
+					switch {
+					case !readsSettings(call):
+						if returning.Swap(false) {
+							time.AfterFunc(settings.lag, func() { back.Store(true) })
+						}
+					case !back.Load():
+						return answer(&protocol.ScanFrame{Last: true, Fault: protocol.Fault{Code: protocol.Unavailable}})
+					default:
+						time.Sleep(settings.delay)
 					}
-				case !back.Load():
-					return answer(&protocol.ScanFrame{Last: true, Fault: protocol.Fault{Code: protocol.Unavailable}})
-				default:
-					time.Sleep(settings.delay)
+					return f.honest(call)
+				})
+				if day := daysIncrease(t.Context(), t, c); day.Estimated != 1 {
+					t.Errorf("in the outage it is %+v", day)
 				}
-				return f.honest(call)
+				returning.Store(true)
+				if day := daysIncrease(t.Context(), t, c); day.Sum != -4 || day.Estimated != 0 {
+					t.Errorf("at its end it is %+v", day)
+				}
 			})
-			if day := daysIncrease(t.Context(), t, c); day.Estimated != 1 {
-				t.Errorf("in the outage it is %+v", day)
-			}
-			returning.Store(true)
-			if day := daysIncrease(t.Context(), t, c); day.Sum != -4 || day.Estimated != 0 {
-				t.Errorf("at its end it is %+v", day)
-			}
 		})
 	}
 }
 
 // It rises on its own feeder, and reads lower only while it is on another, as a second register there would.
 func TestANetRegistersStayOnAnotherFeederIsNotSurelyCountedTwice(t *testing.T) {
-	f, c := start(t, 5)
-	must(t, c.DeclareChannel(t.Context(), client.Channel{Name: "kwh", Kind: client.KindNet, MaxRate: 1000}))
-	for hour := range 25 {
-		series, value := keys.Series{Feeder: "14", Meter: "1", Channel: "kwh"}, 500+float64(hour)
-		if 6 < hour && hour < 18 {
-			series.Feeder, value = "15", value-100
+	onVirtualTime(t, func(t *testing.T) {
+		f, c := start(t, 5)
+		must(t, c.DeclareChannel(t.Context(), client.Channel{Name: "kwh", Kind: client.KindNet, MaxRate: 1000}))
+		for hour := range 25 {
+			series, value := keys.Series{Feeder: "14", Meter: "1", Channel: "kwh"}, 500+float64(hour)
+			if 6 < hour && hour < 18 {
+				series.Feeder, value = "15", value-100
+			}
+			f.Load(series, []int64{fleetStart.Add(time.Duration(hour) * time.Hour).UnixNano()}, []float64{value})
 		}
-		f.Load(series, []int64{fleetStart.Add(time.Duration(hour) * time.Hour).UnixNano()}, []float64{value})
-	}
-	q := client.Query{Feeders: []client.FeederSpan{client.Feeder("14")}, From: fleetStart, To: fleetStart.Add(oneDay)}
-	rows := c.Summarize(t.Context(), client.SummaryQuery{Query: q, Every: oneDay, Total: true, Increase: true})
-	defer rows.Close()
-	if !rows.Next() || rows.Run().Summaries[0].Sum != 12 && rows.Run().Summaries[0].Estimated == 0 {
-		t.Errorf("got %+v, %v", rows.Run(), rows.Err())
-	}
+		q := client.Query{Feeders: []client.FeederSpan{client.Feeder("14")}, From: fleetStart, To: fleetStart.Add(oneDay)}
+		rows := c.Summarize(t.Context(), client.SummaryQuery{Query: q, Every: oneDay, Total: true, Increase: true})
+		defer rows.Close()
+		if !rows.Next() || rows.Run().Summaries[0].Sum != 12 && rows.Run().Summaries[0].Estimated == 0 {
+			t.Errorf("got %+v, %v", rows.Run(), rows.Err())
+		}
+	})
 }
 
 func TestAnExchangeWithNoFeederGoesOnlyWhereItsMeterIsKnownToBe(t *testing.T) {
-	f, c := start(t, 5)
-	f.put("14", "1", "kwh", 0, 500)
-	f.put("15", "1", "kwh", 60, 1)
-	exchange := []client.Exchange{{Meter: "1", Channel: "kwh", Time: minute(30), Final: 501}}
-	wantError(t, c.DeclareExchanges(t.Context(), exchange), client.ErrInvalid, client.ErrRefused)
-	f.Load(keys.Series{Meter: "2", Channel: "kwh"}, []int64{minute(0).UnixNano()}, []float64{500})
-	exchange[0].Meter = "2"
-	must(t, c.DeclareExchanges(t.Context(), exchange))
-	if got, err := c.Exchanges(t.Context(), client.Query{All: true}); err != nil || len(got) != 1 || got[0].Feeder != "" || got[0].Final != 501 {
-		t.Errorf("got %+v, %v", got, err)
-	}
+	onVirtualTime(t, func(t *testing.T) {
+		f, c := start(t, 5)
+		f.put("14", "1", "kwh", 0, 500)
+		f.put("15", "1", "kwh", 60, 1)
+		exchange := []client.Exchange{{Meter: "1", Channel: "kwh", Time: minute(30), Final: 501}}
+		wantError(t, c.DeclareExchanges(t.Context(), exchange), client.ErrInvalid, client.ErrRefused)
+		f.Load(keys.Series{Meter: "2", Channel: "kwh"}, []int64{minute(0).UnixNano()}, []float64{500})
+		exchange[0].Meter = "2"
+		must(t, c.DeclareExchanges(t.Context(), exchange))
+		if got, err := c.Exchanges(t.Context(), client.Query{All: true}); err != nil || len(got) != 1 || got[0].Feeder != "" || got[0].Final != 501 {
+			t.Errorf("got %+v, %v", got, err)
+		}
+	})
 }

@@ -227,10 +227,12 @@ func checkSites(t *testing.T, sound bool, filings ...map[string]func(*site)) {
 		for name, file := range some {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
-				for seed := range *totalSeeds / 3 {
-					f, c := start(t, 5)
-					checkSite(t, f, c, seed, file, sound)
-				}
+				onVirtualTime(t, func(t *testing.T) {
+					for seed := range *totalSeeds / 3 {
+						f, c := start(t, 5)
+						checkSite(t, f, c, seed, file, sound)
+					}
+				})
 			})
 		}
 	}
@@ -247,29 +249,31 @@ func TestAnUnevenMetersLoadAndMarkAreTheSameInEveryWindow(t *testing.T) {
 	t.Parallel()
 	for seed := range *totalSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			r := rand.New(rand.NewPCG(seed, 0))
-			f, c := start(t, 5)
-			f.Shape(1+r.IntN(200), 1<<(9+r.IntN(9)))
-			times := []int64{firstDay.UnixNano()}
-			for range 12 {
-				short := int64(time.Second) << r.IntN(12)
-				long, burst := min(short<<r.IntN(9), int64(oneDay)), 1+r.IntN(2<<r.IntN(5))
-				for k := range r.IntN(8 * burst) {
-					times = append(times, times[len(times)-1]+short+long*int64(k%burst/max(burst-1, 1)))
+			onVirtualTime(t, func(t *testing.T) {
+				r := rand.New(rand.NewPCG(seed, 0))
+				f, c := start(t, 5)
+				f.Shape(1+r.IntN(200), 1<<(9+r.IntN(9)))
+				times := []int64{firstDay.UnixNano()}
+				for range 12 {
+					short := int64(time.Second) << r.IntN(12)
+					long, burst := min(short<<r.IntN(9), int64(oneDay)), 1+r.IntN(2<<r.IntN(5))
+					for k := range r.IntN(8 * burst) {
+						times = append(times, times[len(times)-1]+short+long*int64(k%burst/max(burst-1, 1)))
+					}
 				}
-			}
-			f.Load(keys.Series{Feeder: "1", Meter: "7", Channel: "kw"}, times, slices.Repeat([]float64{1}, len(times)))
-			q := client.SummaryQuery{Query: someFeeder, Every: 15 * time.Minute, Total: true}
-			whole := totalRows(t, c, q)
-			for range 20 {
-				q.From = time.Unix(0, times[r.IntN(len(times))]).Add(time.Minute << r.IntN(10)).Truncate(q.Every)
-				q.To = q.From.Add(q.Every << r.IntN(5))
-				want := slices.DeleteFunc(slices.Clone(whole), func(s routetest.Summary) bool { return s.Time < q.From.UnixNano() || s.Time >= q.To.UnixNano() })
-				got := totalRows(t, c, q)
-				if routetest.Differ(got, want, true) != nil || !slices.EqualFunc(got, want, func(a, b routetest.Summary) bool { return a.Estimated == b.Estimated }) {
-					t.Fatalf("seed %d, from %s: got %+v, and among all %+v", seed, q.From, got, want)
+				f.Load(keys.Series{Feeder: "1", Meter: "7", Channel: "kw"}, times, slices.Repeat([]float64{1}, len(times)))
+				q := client.SummaryQuery{Query: someFeeder, Every: 15 * time.Minute, Total: true}
+				whole := totalRows(t, c, q)
+				for range 20 {
+					q.From = time.Unix(0, times[r.IntN(len(times))]).Add(time.Minute << r.IntN(10)).Truncate(q.Every)
+					q.To = q.From.Add(q.Every << r.IntN(5))
+					want := slices.DeleteFunc(slices.Clone(whole), func(s routetest.Summary) bool { return s.Time < q.From.UnixNano() || s.Time >= q.To.UnixNano() })
+					got := totalRows(t, c, q)
+					if routetest.Differ(got, want, true) != nil || !slices.EqualFunc(got, want, func(a, b routetest.Summary) bool { return a.Estimated == b.Estimated }) {
+						t.Fatalf("seed %d, from %s: got %+v, and among all %+v", seed, q.From, got, want)
+					}
 				}
-			}
+			})
 		})
 	}
 }

@@ -21,12 +21,14 @@ import (
 	"meterline/internal/wire/transport"
 )
 
-// fake serves a model cluster on real loopback sockets.
+// fake serves a model cluster over the real transport.
 type fake struct {
 	*routetest.Cluster
 	addrs   []string
 	servers []*transport.Server
 	handler atomic.Pointer[handler]
+
+	newClient func(client.Config) (*client.Client, error)
 }
 
 // call is a request as a node sees it.
@@ -42,7 +44,8 @@ type handler func(call) ([][]byte, error)
 
 var plain transport.Security
 
-func newFake(t testing.TB, nodes int, security transport.Security) *fake {
+// newFakeOnSockets is for benchmarks and for TLS. Its tests must not depend on how fast it answers.
+func newFakeOnSockets(t testing.TB, nodes int, security transport.Security) *fake {
 	var listeners []net.Listener
 	for range nodes {
 		listener, err := net.Listen("tcp", testport.NewHost()+":0")
@@ -51,11 +54,11 @@ func newFake(t testing.TB, nodes int, security transport.Security) *fake {
 		}
 		listeners = append(listeners, listener)
 	}
-	return newFakeOn(t, listeners, security)
+	return newFakeOn(t, listeners, security, 0)
 }
 
-func newFakeOn(t testing.TB, listeners []net.Listener, security transport.Security) *fake {
-	f := new(fake)
+func newFakeOn(t testing.TB, listeners []net.Listener, security transport.Security, delay time.Duration) *fake {
+	f := &fake{newClient: client.New}
 	for _, listener := range listeners {
 		f.addrs = append(f.addrs, listener.Addr().String())
 	}
@@ -69,6 +72,7 @@ func newFakeOn(t testing.TB, listeners []net.Listener, security transport.Securi
 		server := transport.NewServer(transport.ServerConfig{
 			Security: security,
 			Calls: func(ctx context.Context, method uint8, request []byte, reply *transport.Reply) error {
+				time.Sleep(delay)
 				frames, err := (*f.handler.Load())(call{ctx, node, method, request})
 				for i, frame := range frames {
 					if i == len(frames)-1 && err == nil {
@@ -138,7 +142,7 @@ func (f *fake) client(t testing.TB, config client.Config) *client.Client {
 	if config.Addrs == nil {
 		config.Addrs = f.addrs[:2]
 	}
-	c, err := client.New(config)
+	c, err := f.newClient(config)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -146,7 +150,7 @@ func (f *fake) client(t testing.TB, config client.Config) *client.Client {
 	return c
 }
 
-func start(t testing.TB, nodes int) (*fake, *client.Client) {
+func start(t *testing.T, nodes int) (*fake, *client.Client) {
 	f := newFake(t, nodes, plain)
 	return f, f.client(t, client.Config{})
 }

@@ -33,84 +33,94 @@ func atZero(int) int     { return 0 }
 
 // An hourly register reads zero for 60 days, and is then back on its course.
 func TestADayAmidLongFalseZerosIsEstimated(t *testing.T) {
-	for name, c := range map[string]struct {
-		seed   uint64
-		feeder string
-	}{"on its feeder": {0, "1"}, "after a unique id's move": {1, "2"}} {
-		s, db := newDistrict(t, c.seed, 500*oneDay)
-		s.addHours("1", 0, 10, inUse)
-		s.addHours(c.feeder, 10, 70, atZero)
-		s.addHours(c.feeder, 70, 80, inUse)
-		must(t, s.differsOnDay(t, db, 3))
-		for _, day := range []time.Duration{11, 15, 30, 50, 68} {
-			if got := s.dayAlone(t, db, c.feeder, day); got.Estimated != 1 {
-				t.Errorf("%s: day %d has %s", name, day, describe(got))
+	onVirtualTime(t, func(t *testing.T) {
+		for name, c := range map[string]struct {
+			seed   uint64
+			feeder string
+		}{"on its feeder": {0, "1"}, "after a unique id's move": {1, "2"}} {
+			s, db := newDistrict(t, c.seed, 500*oneDay)
+			s.addHours("1", 0, 10, inUse)
+			s.addHours(c.feeder, 10, 70, atZero)
+			s.addHours(c.feeder, 70, 80, inUse)
+			must(t, s.differsOnDay(t, db, 3))
+			for _, day := range []time.Duration{11, 15, 30, 50, 68} {
+				if got := s.dayAlone(t, db, c.feeder, day); got.Estimated != 1 {
+					t.Errorf("%s: day %d has %s", name, day, describe(got))
+				}
 			}
+			must(t, db.DeclareChannel(t.Context(), client.Channel{Name: "c", Kind: client.KindRegister, Valid: client.ValueRange{Low: 1, High: 1e6}}))
+			must(t, s.differsOnDay(t, db, 30))
 		}
-		must(t, db.DeclareChannel(t.Context(), client.Channel{Name: "c", Kind: client.KindRegister, Valid: client.ValueRange{Low: 1, High: 1e6}}))
-		must(t, s.differsOnDay(t, db, 30))
-	}
+	})
 }
 
 func TestZerosFromAMetersFirstReadingAreTheSameInEveryWindow(t *testing.T) {
-	for first, marked := range map[int]int{5000: 1, 1: 0} {
-		s, c := newDistrict(t, 0, 500*oneDay)
-		s.addHours("1", 0, 60, atZero)
-		s.addHours("1", 60, 70, func(hour int) int { return first + hour - 60*24 })
-		if got := s.dayAlone(t, c, "1", 20); got.Estimated != marked {
-			t.Errorf("before a first reading of %d the day has %s", first, describe(got))
+	onVirtualTime(t, func(t *testing.T) {
+		for first, marked := range map[int]int{5000: 1, 1: 0} {
+			s, c := newDistrict(t, 0, 500*oneDay)
+			s.addHours("1", 0, 60, atZero)
+			s.addHours("1", 60, 70, func(hour int) int { return first + hour - 60*24 })
+			if got := s.dayAlone(t, c, "1", 20); got.Estimated != marked {
+				t.Errorf("before a first reading of %d the day has %s", first, describe(got))
+			}
+			must(t, s.differsOnDay(t, c, 20))
 		}
-		must(t, s.differsOnDay(t, c, 20))
-	}
+	})
 }
 
 // It reads too low for three days, and then zero for weeks. Only its return shows both to be false.
 func TestAChainOfFaultsIsExplainedInEveryWindow(t *testing.T) {
-	for _, zeros := range []int{6, 12, 70} {
-		s, c := newDistrict(t, 0, 500*oneDay)
-		s.addHours("1", 0, 16, inUse)
-		s.addHours("1", 16, 19, func(hour int) int { return inUse(hour) - 2500 })
-		s.addHours("1", 19, 19+zeros, atZero)
-		s.addHours("1", 19+zeros, 99, inUse)
-		must(t, s.differsOnDay(t, c, 17))
-	}
+	onVirtualTime(t, func(t *testing.T) {
+		for _, zeros := range []int{6, 12, 70} {
+			s, c := newDistrict(t, 0, 500*oneDay)
+			s.addHours("1", 0, 16, inUse)
+			s.addHours("1", 16, 19, func(hour int) int { return inUse(hour) - 2500 })
+			s.addHours("1", 19, 19+zeros, atZero)
+			s.addHours("1", 19+zeros, 99, inUse)
+			must(t, s.differsOnDay(t, c, 17))
+		}
+	})
 }
 
 func TestZerosThatAreKnownToBeTrueAreMeasured(t *testing.T) {
-	for name, prepare := range map[string]func(*district, *client.Client){
-		"it has never been used": func(s *district, _ *client.Client) { s.addHours("1", 0, 10, atZero) },
-		"it was exchanged": func(s *district, _ *client.Client) {
-			s.addHours("1", 0, 10, inUse)
-			s.loadExchange(client.Exchange{Feeder: "1", Meter: "7", Channel: "c", Time: s.begins.Add(10*oneDay - time.Minute), Final: 5240})
-		},
-		"it runs both ways": func(s *district, c *client.Client) {
-			s.addHours("1", 0, 10, func(hour int) int { return 240 - hour })
-			must(t, c.DeclareChannel(t.Context(), client.Channel{Name: "c", Kind: client.KindNet}))
-		},
-	} {
-		s, c := newDistrict(t, 0, 500*oneDay)
-		prepare(s, c)
-		s.addHours("1", 10, 70, atZero)
-		if got := s.dayAlone(t, c, "1", 50); describe(got) != "0 (0 to 0) by 1, 0 estimated" {
-			t.Errorf("%s: the day has %s", name, describe(got))
+	onVirtualTime(t, func(t *testing.T) {
+		for name, prepare := range map[string]func(*district, *client.Client){
+			"it has never been used": func(s *district, _ *client.Client) { s.addHours("1", 0, 10, atZero) },
+			"it was exchanged": func(s *district, _ *client.Client) {
+				s.addHours("1", 0, 10, inUse)
+				s.loadExchange(client.Exchange{Feeder: "1", Meter: "7", Channel: "c", Time: s.begins.Add(10*oneDay - time.Minute), Final: 5240})
+			},
+			"it runs both ways": func(s *district, c *client.Client) {
+				s.addHours("1", 0, 10, func(hour int) int { return 240 - hour })
+				must(t, c.DeclareChannel(t.Context(), client.Channel{Name: "c", Kind: client.KindNet}))
+			},
+		} {
+			s, c := newDistrict(t, 0, 500*oneDay)
+			prepare(s, c)
+			s.addHours("1", 10, 70, atZero)
+			if got := s.dayAlone(t, c, "1", 50); describe(got) != "0 (0 to 0) by 1, 0 estimated" {
+				t.Errorf("%s: the day has %s", name, describe(got))
+			}
+			must(t, s.differsOnDay(t, c, 50))
 		}
-		must(t, s.differsOnDay(t, c, 50))
-	}
+	})
 }
 
 // A daily register is replaced, and the new one is not used for five days. Only then is it plain that its zeros were true.
 func TestAFallIsExplainedByTheSameReadingsInEveryWindow(t *testing.T) {
-	s, c := newDistrict(t, 0, 500*oneDay)
-	for day := range 40 {
-		value := 5000 + day
-		if day > 20 {
-			value = max(day-25, 0)
+	onVirtualTime(t, func(t *testing.T) {
+		s, c := newDistrict(t, 0, 500*oneDay)
+		for day := range 40 {
+			value := 5000 + day
+			if day > 20 {
+				value = max(day-25, 0)
+			}
+			s.add("1", "7", s.begins.Add(time.Duration(day)*oneDay), float64(value))
 		}
-		s.add("1", "7", s.begins.Add(time.Duration(day)*oneDay), float64(value))
-	}
-	for day := range time.Duration(39) {
-		must(t, s.differsOnDay(t, c, day))
-	}
+		for day := range time.Duration(39) {
+			must(t, s.differsOnDay(t, c, day))
+		}
+	})
 }
 
 // addFaulty has 60 days of a register that is replaced, rolls over, and reads zero or wrongly for days. It may move.
@@ -160,24 +170,26 @@ func compareFaultyDays(t *testing.T, movesAtFaults bool) {
 	for seed := range *fallSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			if movesAtFaults {
-				seed = 5*seed + 1 // those have unique ids
-			}
-			s, c := newDistrict(t, seed, 500*oneDay)
-			for _, meter := range []string{"6", "7", "8", "9"} {
-				s.addFaulty(meter, movesAtFaults)
-			}
-			s.split()
-			p := increasePlans[oneOf(s, "each meter", "meters")]
-			p.Source, p.Bucket.Every = plan.Increases, oneDay
-			long := s.bucketsOf(t, c, p, s.begins, s.begins.Add(60*oneDay))
-			for day := range time.Duration(60) {
-				for row, got := range s.bucketsOf(t, c, p, s.begins.Add(day*oneDay), s.begins.Add((day+1)*oneDay)) {
-					if want, has := long[row]; (got.Estimated == 0 || has && want.Estimated == 0) && describe(got) != describe(want) {
-						t.Errorf("meter %s has %s on day %d alone, and %s among all", row.meter, describe(got), day, describe(want))
+			onVirtualTime(t, func(t *testing.T) {
+				if movesAtFaults {
+					seed = 5*seed + 1 // those have unique ids
+				}
+				s, c := newDistrict(t, seed, 500*oneDay)
+				for _, meter := range []string{"6", "7", "8", "9"} {
+					s.addFaulty(meter, movesAtFaults)
+				}
+				s.split()
+				p := increasePlans[oneOf(s, "each meter", "meters")]
+				p.Source, p.Bucket.Every = plan.Increases, oneDay
+				long := s.bucketsOf(t, c, p, s.begins, s.begins.Add(60*oneDay))
+				for day := range time.Duration(60) {
+					for row, got := range s.bucketsOf(t, c, p, s.begins.Add(day*oneDay), s.begins.Add((day+1)*oneDay)) {
+						if want, has := long[row]; (got.Estimated == 0 || has && want.Estimated == 0) && describe(got) != describe(want) {
+							t.Errorf("meter %s has %s on day %d alone, and %s among all", row.meter, describe(got), day, describe(want))
+						}
 					}
 				}
-			}
+			})
 		})
 	}
 }

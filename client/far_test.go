@@ -10,7 +10,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"meterline/client"
@@ -90,7 +89,7 @@ func TestABucketsLoadIsTheSameInEveryWindow(t *testing.T) {
 			continue
 		}
 		// On virtual time, or a hold could lapse between two answers.
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { synctest.Test(t, func(t *testing.T) { compareWindowsOfLoads(t, seed) }) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { onVirtualTime(t, func(t *testing.T) { compareWindowsOfLoads(t, seed) }) })
 	}
 }
 
@@ -98,7 +97,7 @@ func compareWindowsOfLoads(t *testing.T, seed uint64) {
 	const meters, days = 6, 30
 	client.SetMaxFar(t, []int{1, 1000, 1000, 1000}[seed%4])
 	r := rand.New(rand.NewPCG(seed, 0))
-	f, c := startOnVirtualTime(t, 5)
+	f, c := start(t, 5)
 	time.Sleep(time.Until(time.Now().Truncate(time.Minute).Add(time.Minute + 7*time.Second)))
 	f.Shape(1+r.IntN(200), 1<<(9+r.IntN(9)))
 	// Half of the sites report until the present.
@@ -188,132 +187,146 @@ func inHour(q client.Query, hour int, alone bool) client.Query {
 }
 
 func TestADailyMetersLoadIsTheSameInAShortWindow(t *testing.T) {
-	for name, c := range map[string]struct {
-		first, second, unnamed []int
-		hour                   int
-		want                   string
-	}{
-		"at a reading":                    {first: []int{0, 24, 48, 72}, hour: 48, want: "6 by 1"},
-		"between two":                     {first: []int{0, 24, 48, 72}, hour: 60, want: "6 by 1"},
-		"before its second":               {first: []int{0, 24}, hour: 3, want: "6 by 1"},
-		"it missed one":                   {first: []int{0, 24, 48, 72, 120}, hour: 119, want: "6 by 1"},
-		"it missed one, and then stopped": {first: []int{0, 24, 48, 72, 120}, hour: 143, want: "6 by 1"},
-		"it missed one, and then moved":   {first: []int{0, 24, 48, 72}, second: []int{120, 144}, hour: 100, want: "6 by 1"},
-		"its last hour":                   {first: []int{0, 24, 48}, hour: 71, want: "6 by 1"},
-		"dark":                            {first: []int{0, 24, 48}, hour: 72},
-		"long dark":                       {first: []int{0, 24, 48}, hour: 108},
-		"dark, but heard twice":           {first: []int{0, 1, 2, 3, 4, 5, 6, 80, 104}, hour: 127},
-		"weekly":                          {first: []int{0, 168}, hour: 200, want: "6 by 1"},
-		"two readings 9 days away":        {first: []int{0, 216}, hour: 217},
-		"just moved":                      {first: []int{0, 24, 48}, second: []int{72}, hour: 80, want: "6 by 1"},
-		"moved":                           {first: []int{0, 24, 48}, second: []int{72, 96}, hour: 100, want: "6 by 1"},
-		"moved, fast, and dark":           {first: []int{0, 24, 48}, second: []int{50, 51, 52, 53, 54, 55}, hour: 70},
-		"last sent with no feeder":        {first: []int{0, 24, 48}, unnamed: []int{72}, hour: 80, want: "6 by 1"},
-		"sent again with a feeder":        {first: []int{0, 24, 48}, unnamed: []int{0, 24, 48}, hour: 60, want: "6 by 1"},
-	} {
-		f, cluster := start(t, 5)
-		f.putHours("1", c.first...)
-		f.putHours("2", c.second...)
-		f.putHours("", c.unnamed...)
-		for _, q := range []client.Query{{All: true}, {Meters: []string{"1"}}, {Feeders: []client.FeederSpan{{Last: "2"}}}} {
-			if got := hourAloneAndAmongAll(t, cluster, q, c.hour); got != [2]string{c.want, c.want} {
-				t.Errorf("%s, %+v: got %q, want %q", name, q, got, c.want)
+	onVirtualTime(t, func(t *testing.T) {
+		for name, c := range map[string]struct {
+			first, second, unnamed []int
+			hour                   int
+			want                   string
+		}{
+			"at a reading":                    {first: []int{0, 24, 48, 72}, hour: 48, want: "6 by 1"},
+			"between two":                     {first: []int{0, 24, 48, 72}, hour: 60, want: "6 by 1"},
+			"before its second":               {first: []int{0, 24}, hour: 3, want: "6 by 1"},
+			"it missed one":                   {first: []int{0, 24, 48, 72, 120}, hour: 119, want: "6 by 1"},
+			"it missed one, and then stopped": {first: []int{0, 24, 48, 72, 120}, hour: 143, want: "6 by 1"},
+			"it missed one, and then moved":   {first: []int{0, 24, 48, 72}, second: []int{120, 144}, hour: 100, want: "6 by 1"},
+			"its last hour":                   {first: []int{0, 24, 48}, hour: 71, want: "6 by 1"},
+			"dark":                            {first: []int{0, 24, 48}, hour: 72},
+			"long dark":                       {first: []int{0, 24, 48}, hour: 108},
+			"dark, but heard twice":           {first: []int{0, 1, 2, 3, 4, 5, 6, 80, 104}, hour: 127},
+			"weekly":                          {first: []int{0, 168}, hour: 200, want: "6 by 1"},
+			"two readings 9 days away":        {first: []int{0, 216}, hour: 217},
+			"just moved":                      {first: []int{0, 24, 48}, second: []int{72}, hour: 80, want: "6 by 1"},
+			"moved":                           {first: []int{0, 24, 48}, second: []int{72, 96}, hour: 100, want: "6 by 1"},
+			"moved, fast, and dark":           {first: []int{0, 24, 48}, second: []int{50, 51, 52, 53, 54, 55}, hour: 70},
+			"last sent with no feeder":        {first: []int{0, 24, 48}, unnamed: []int{72}, hour: 80, want: "6 by 1"},
+			"sent again with a feeder":        {first: []int{0, 24, 48}, unnamed: []int{0, 24, 48}, hour: 60, want: "6 by 1"},
+		} {
+			f, cluster := start(t, 5)
+			f.putHours("1", c.first...)
+			f.putHours("2", c.second...)
+			f.putHours("", c.unnamed...)
+			for _, q := range []client.Query{{All: true}, {Meters: []string{"1"}}, {Feeders: []client.FeederSpan{{Last: "2"}}}} {
+				if got := hourAloneAndAmongAll(t, cluster, q, c.hour); got != [2]string{c.want, c.want} {
+					t.Errorf("%s, %+v: got %q, want %q", name, q, got, c.want)
+				}
 			}
 		}
-	}
+	})
 }
 
 // Meters of 10 s stay, move a day before the window, or go dark then. None is worth the points of its earlier days.
 func TestATotalFetchesNoEarlierDaysOfFastMeters(t *testing.T) {
-	f, c := start(t, 5)
-	f.Shape(360, 1<<20)
-	for meter, feeders := range [][]string{{"1", "1", "1"}, {"1", "2", "2"}, {"1"}} {
-		for day, feeder := range feeders {
-			var times []int64
-			for at := time.Duration(0); at < oneDay; at += 10 * time.Second {
-				times = append(times, minute(1440*day).Add(at).UnixNano())
+	onVirtualTime(t, func(t *testing.T) {
+		f, c := start(t, 5)
+		f.Shape(360, 1<<20)
+		for meter, feeders := range [][]string{{"1", "1", "1"}, {"1", "2", "2"}, {"1"}} {
+			for day, feeder := range feeders {
+				var times []int64
+				for at := time.Duration(0); at < oneDay; at += 10 * time.Second {
+					times = append(times, minute(1440*day).Add(at).UnixNano())
+				}
+				f.Load(keys.Series{Feeder: feeder, Meter: fmt.Sprint(meter), Channel: "kw"}, times, slices.Repeat([]float64{1}, len(times)))
 			}
-			f.Load(keys.Series{Feeder: feeder, Meter: fmt.Sprint(meter), Channel: "kw"}, times, slices.Repeat([]float64{1}, len(times)))
 		}
-	}
-	q := inHour(client.Query{Feeders: []client.FeederSpan{{First: "1", Last: "2"}}}, 49, true)
-	f.beforeScans(func(scan *protocol.ScanRequest) {
-		// The two that fell silent on a feeder are looked up in the directory, which has no points.
-		if span := scan.Selection.Span; keys.Space(keys.SpaceSettings).Covers(span) || keys.Directory("1").Covers(span) || keys.Directory("2").Covers(span) {
-			return
-		}
-		if scan.Digest == nil || scan.Digest.Kind != digest.Fringes && scan.Selection.From < q.From.Add(-4*time.Hour).UnixNano() {
-			t.Errorf("a scan of %+v, for %+v", scan.Selection, scan.Digest)
+		q := inHour(client.Query{Feeders: []client.FeederSpan{{First: "1", Last: "2"}}}, 49, true)
+		f.beforeScans(func(scan *protocol.ScanRequest) {
+			// The two that fell silent on a feeder are looked up in the directory, which has no points.
+			if span := scan.Selection.Span; keys.Space(keys.SpaceSettings).Covers(span) || keys.Directory("1").Covers(span) || keys.Directory("2").Covers(span) {
+				return
+			}
+			if scan.Digest == nil || scan.Digest.Kind != digest.Fringes && scan.Selection.From < q.From.Add(-4*time.Hour).UnixNano() {
+				t.Errorf("a scan of %+v, for %+v", scan.Selection, scan.Digest)
+			}
+		})
+		if rows := totalRows(t, c, client.SummaryQuery{Query: q, Every: time.Hour, Total: true}); len(rows) != 1 || rows[0].Count != 2 {
+			t.Errorf("got %+v", rows)
 		}
 	})
-	if rows := totalRows(t, c, client.SummaryQuery{Query: q, Every: time.Hour, Total: true}); len(rows) != 1 || rows[0].Count != 2 {
-		t.Errorf("got %+v", rows)
-	}
 }
 
 // Only the directory could show that the one reading on the new feeder is of a daily meter.
 func TestADailyMetersFirstReadingOnItsNewFeederIsEstimated(t *testing.T) {
-	f, c := start(t, 5)
-	f.putHours("1", 0, 24, 48)
-	f.putHours("2", 72)
-	for _, alone := range []bool{true, false} {
-		q := inHour(client.Query{Feeders: []client.FeederSpan{client.Feeder("2")}}, 72, alone)
-		if rows := totalRows(t, c, client.SummaryQuery{Query: q, Every: time.Hour, Total: true}); len(rows) != 1 || rows[0].Estimated != 1 {
-			t.Errorf("the hour of its reading has %+v", rows)
+	onVirtualTime(t, func(t *testing.T) {
+		f, c := start(t, 5)
+		f.putHours("1", 0, 24, 48)
+		f.putHours("2", 72)
+		for _, alone := range []bool{true, false} {
+			q := inHour(client.Query{Feeders: []client.FeederSpan{client.Feeder("2")}}, 72, alone)
+			if rows := totalRows(t, c, client.SummaryQuery{Query: q, Every: time.Hour, Total: true}); len(rows) != 1 || rows[0].Estimated != 1 {
+				t.Errorf("the hour of its reading has %+v", rows)
+			}
 		}
-	}
+	})
 }
 
 // By its own feeder's readings, each series fits the margins.
 func TestAStrayReadingsLoadIsTheSameInAShortWindow(t *testing.T) {
-	for _, feeder := range []string{"", "2"} {
-		f, c := start(t, 5)
-		f.putHours("1", 0, 24, 48)
-		f.putHours(feeder, 72)
-		for _, q := range []client.Query{{All: true}, {Meters: []string{"1"}}, {Feeders: []client.FeederSpan{{Last: "2"}}}} {
-			for _, hour := range []int{72, 100, 110, 120, 130, 140} {
-				if got := hourAloneAndAmongAll(t, c, q, hour); got[0] != got[1] {
-					t.Errorf("feeder %q: hour %d has %q alone, and %q among all", feeder, hour, got[0], got[1])
+	onVirtualTime(t, func(t *testing.T) {
+		for _, feeder := range []string{"", "2"} {
+			f, c := start(t, 5)
+			f.putHours("1", 0, 24, 48)
+			f.putHours(feeder, 72)
+			for _, q := range []client.Query{{All: true}, {Meters: []string{"1"}}, {Feeders: []client.FeederSpan{{Last: "2"}}}} {
+				for _, hour := range []int{72, 100, 110, 120, 130, 140} {
+					if got := hourAloneAndAmongAll(t, c, q, hour); got[0] != got[1] {
+						t.Errorf("feeder %q: hour %d has %q alone, and %q among all", feeder, hour, got[0], got[1])
+					}
 				}
 			}
 		}
-	}
+	})
 }
 
 // Keepers would take replaced copies for the series' last readings, and it would seem steady.
 func TestReplacedCopiesHideNoSlowSeriesFromAShortWindow(t *testing.T) {
-	f, c := start(t, 5)
-	f.putHours("", 0, 24)
-	for hour := 40; hour < 60; hour++ {
-		f.putHours("", hour)
-		f.putHours("1", hour)
-	}
-	if got := hourAloneAndAmongAll(t, c, client.Query{Feeders: emptyFeeder}, 50); got[0] != got[1] {
-		t.Errorf("the hour has %q alone, and %q among all", got[0], got[1])
-	}
+	onVirtualTime(t, func(t *testing.T) {
+		f, c := start(t, 5)
+		f.putHours("", 0, 24)
+		for hour := 40; hour < 60; hour++ {
+			f.putHours("", hour)
+			f.putHours("1", hour)
+		}
+		if got := hourAloneAndAmongAll(t, c, client.Query{Feeders: emptyFeeder}, 50); got[0] != got[1] {
+			t.Errorf("the hour has %q alone, and %q among all", got[0], got[1])
+		}
+	})
 }
 
 func TestADailyMeterThatMovesTwiceInADayKeepsItsLoad(t *testing.T) {
-	f, c := start(t, 5)
-	f.putHours("1", 0, 24, 48)
-	f.putHours("2", 60)
-	f.putHours("3", 80)
-	for hour, want := range map[int]string{70: "6 by 1", 80: "6 by 1", 107: "6 by 1", 108: ""} {
-		if got := hourAloneAndAmongAll(t, c, client.Query{All: true}, hour); got != [2]string{want, want} {
-			t.Errorf("hour %d: got %q", hour, got)
+	onVirtualTime(t, func(t *testing.T) {
+		f, c := start(t, 5)
+		f.putHours("1", 0, 24, 48)
+		f.putHours("2", 60)
+		f.putHours("3", 80)
+		for hour, want := range map[int]string{70: "6 by 1", 80: "6 by 1", 107: "6 by 1", 108: ""} {
+			if got := hourAloneAndAmongAll(t, c, client.Query{All: true}, hour); got != [2]string{want, want} {
+				t.Errorf("hour %d: got %q", hour, got)
+			}
 		}
-	}
+	})
 }
 
 func TestAReadingThatIsLoneOnlyInTheMarginsTakesNoStraysInterval(t *testing.T) {
-	f, c := start(t, 5)
-	at := minute(60 * 120)
-	f.putHours("3", 0, 120)
-	f.Load(keys.Series{Meter: "1", Channel: "kw"}, []int64{at.Add(-2 * time.Second).UnixNano()}, []float64{6})
-	q := client.Query{All: true, From: at.Add(10 * time.Second), To: at.Add(20 * time.Second)}
-	if rows := totalRows(t, c, client.SummaryQuery{Query: q, Every: 10 * time.Second, Total: true}); len(rows) != 1 || rows[0].Sum != 6 {
-		t.Errorf("got %+v", rows)
-	}
+	onVirtualTime(t, func(t *testing.T) {
+		f, c := start(t, 5)
+		at := minute(60 * 120)
+		f.putHours("3", 0, 120)
+		f.Load(keys.Series{Meter: "1", Channel: "kw"}, []int64{at.Add(-2 * time.Second).UnixNano()}, []float64{6})
+		q := client.Query{All: true, From: at.Add(10 * time.Second), To: at.Add(20 * time.Second)}
+		if rows := totalRows(t, c, client.SummaryQuery{Query: q, Every: 10 * time.Second, Total: true}); len(rows) != 1 || rows[0].Sum != 6 {
+			t.Errorf("got %+v", rows)
+		}
+	})
 }
 
 // allowOnlyFlanks fails if an hour's total has feeder 1 added up beyond its margins, or a meter there sends over one block on either side.
@@ -375,22 +388,24 @@ func eachBlockSent(scan *protocol.ScanRequest, frames [][]byte, take func(series
 
 // One reading of each was misfiled, the day before the window or in it.
 func TestAMisfiledBatchHasNoEarlierDaysOfFastMetersFetched(t *testing.T) {
-	f, c := start(t, 5)
-	f.Shape(360, 1<<20)
-	for meter := range 40 {
-		var times []int64
-		for at := time.Duration(0); at < 3*oneDay; at += time.Minute {
-			times = append(times, minute(0).Add(at).UnixNano())
+	onVirtualTime(t, func(t *testing.T) {
+		f, c := start(t, 5)
+		f.Shape(360, 1<<20)
+		for meter := range 40 {
+			var times []int64
+			for at := time.Duration(0); at < 3*oneDay; at += time.Minute {
+				times = append(times, minute(0).Add(at).UnixNano())
+			}
+			f.Load(keys.Series{Feeder: "1", Meter: fmt.Sprint(meter), Channel: "kw"}, times, slices.Repeat([]float64{1}, len(times)))
+			stray := minute(60*[]int{30, 49}[meter%2] + 10).Add(time.Second)
+			f.Load(keys.Series{Feeder: []string{"", "2"}[meter/2%2], Meter: fmt.Sprint(meter), Channel: "kw"}, []int64{stray.UnixNano()}, []float64{1})
 		}
-		f.Load(keys.Series{Feeder: "1", Meter: fmt.Sprint(meter), Channel: "kw"}, times, slices.Repeat([]float64{1}, len(times)))
-		stray := minute(60*[]int{30, 49}[meter%2] + 10).Add(time.Second)
-		f.Load(keys.Series{Feeder: []string{"", "2"}[meter/2%2], Meter: fmt.Sprint(meter), Channel: "kw"}, []int64{stray.UnixNano()}, []float64{1})
-	}
-	q := inHour(client.Query{All: true}, 49, true)
-	defer f.allowOnlyFlanks(t, q)()
-	if rows := totalRows(t, c, client.SummaryQuery{Query: q, Every: time.Hour, Total: true}); len(rows) != 1 || rows[0].Count < 40 {
-		t.Errorf("got %+v", rows)
-	}
+		q := inHour(client.Query{All: true}, 49, true)
+		defer f.allowOnlyFlanks(t, q)()
+		if rows := totalRows(t, c, client.SummaryQuery{Query: q, Every: time.Hour, Total: true}); len(rows) != 1 || rows[0].Count < 40 {
+			t.Errorf("got %+v", rows)
+		}
+	})
 }
 
 // restoring has every scan of some times say that a restore has yet to write them.
@@ -410,60 +425,66 @@ func (f *fake) restoring(held keys.Selection) {
 
 // What a restore has yet to write of the day before could be a daily meter's readings.
 func TestATotalIsNotWholeWhileTheDayBeforeIsRestored(t *testing.T) {
-	f, c := start(t, 5)
-	f.putHours("1", 47, 48, 49)
-	f.restoring(keys.Selection{Span: keys.Feeders("1", "1"), From: minute(0).UnixNano(), To: minute(60 * 24).UnixNano()})
-	q := client.SummaryQuery{Query: inHour(client.Query{Feeders: []client.FeederSpan{client.Feeder("1")}}, 48, true), Every: time.Hour, Total: true}
-	for _, q.Partial = range []bool{false, true} {
-		answer := c.Summarize(t.Context(), q)
-		rows := answer.Next()
-		answer.Next()
-		if _, partial := errors.AsType[*client.PartialError](answer.Err()); answer.Err() == nil || partial != q.Partial || rows != q.Partial {
-			t.Errorf("partial %v: rows %v, and %v", q.Partial, rows, answer.Err())
+	onVirtualTime(t, func(t *testing.T) {
+		f, c := start(t, 5)
+		f.putHours("1", 47, 48, 49)
+		f.restoring(keys.Selection{Span: keys.Feeders("1", "1"), From: minute(0).UnixNano(), To: minute(60 * 24).UnixNano()})
+		q := client.SummaryQuery{Query: inHour(client.Query{Feeders: []client.FeederSpan{client.Feeder("1")}}, 48, true), Every: time.Hour, Total: true}
+		for _, q.Partial = range []bool{false, true} {
+			answer := c.Summarize(t.Context(), q)
+			rows := answer.Next()
+			answer.Next()
+			if _, partial := errors.AsType[*client.PartialError](answer.Err()); answer.Err() == nil || partial != q.Partial || rows != q.Partial {
+				t.Errorf("partial %v: rows %v, and %v", q.Partial, rows, answer.Err())
+			}
 		}
-	}
+	})
 }
 
 // The readings are sent again before each scan in turn.
 func TestASlowMeterThatIsSentAgainDuringATotalCountsOnce(t *testing.T) {
-	for _, each := range []struct {
-		first    string
-		byFeeder bool
-		hour     int
-	}{{"", true, 23}, {"", true, 26}, {"", false, 23}, {"", false, 26}, {"2", false, 26}} {
-		for turn, scans := 0, 1; scans > turn; turn++ {
-			f, c := start(t, 5)
-			hours := []int{0, 6, 12, 18, 24, 30, 36}
-			f.putHours(each.first, hours...)
-			scans = 0
-			stop := f.beforeScans(func(*protocol.ScanRequest) {
-				if scans++; scans == turn+1 {
-					f.putHours("1", hours...)
+	onVirtualTime(t, func(t *testing.T) {
+		for _, each := range []struct {
+			first    string
+			byFeeder bool
+			hour     int
+		}{{"", true, 23}, {"", true, 26}, {"", false, 23}, {"", false, 26}, {"2", false, 26}} {
+			for turn, scans := 0, 1; scans > turn; turn++ {
+				f, c := start(t, 5)
+				hours := []int{0, 6, 12, 18, 24, 30, 36}
+				f.putHours(each.first, hours...)
+				scans = 0
+				stop := f.beforeScans(func(*protocol.ScanRequest) {
+					if scans++; scans == turn+1 {
+						f.putHours("1", hours...)
+					}
+				})
+				rows := totalRows(t, c, client.SummaryQuery{Query: inHour(client.Query{All: true}, each.hour, true), Every: time.Hour, Total: true, ByFeeder: each.byFeeder})
+				if stop(); len(rows) != 1 || math.Abs(rows[0].Sum-6) > 1e-9 {
+					t.Errorf("%+v, before scan %d: got %+v", each, turn, rows)
 				}
-			})
-			rows := totalRows(t, c, client.SummaryQuery{Query: inHour(client.Query{All: true}, each.hour, true), Every: time.Hour, Total: true, ByFeeder: each.byFeeder})
-			if stop(); len(rows) != 1 || math.Abs(rows[0].Sum-6) > 1e-9 {
-				t.Errorf("%+v, before scan %d: got %+v", each, turn, rows)
 			}
 		}
-	}
+	})
 }
 
 func TestTwoSlowMetersWithOneIdHaveTheSameLoadInAShortWindow(t *testing.T) {
-	for every, missed := range map[int]int{120: -1, 60: 49 * 60} {
-		f, c := start(t, 5)
-		for at := 0; at < 96*60; at += every {
-			if at != missed {
-				f.put("1", "1", "kw", at+1, 5)
+	onVirtualTime(t, func(t *testing.T) {
+		for every, missed := range map[int]int{120: -1, 60: 49 * 60} {
+			f, c := start(t, 5)
+			for at := 0; at < 96*60; at += every {
+				if at != missed {
+					f.put("1", "1", "kw", at+1, 5)
+				}
+				f.put("2", "1", "kw", at+13, 7)
 			}
-			f.put("2", "1", "kw", at+13, 7)
-		}
-		for _, q := range []client.Query{{All: true}, {Meters: []string{"1"}}, {Feeders: []client.FeederSpan{{First: "1", Last: "2"}}}} {
-			if got := hourAloneAndAmongAll(t, c, q, 48); got != [2]string{"12 by 2", "12 by 2"} {
-				t.Errorf("every %d minutes, %+v: got %q", every, q, got)
+			for _, q := range []client.Query{{All: true}, {Meters: []string{"1"}}, {Feeders: []client.FeederSpan{{First: "1", Last: "2"}}}} {
+				if got := hourAloneAndAmongAll(t, c, q, 48); got != [2]string{"12 by 2", "12 by 2"} {
+					t.Errorf("every %d minutes, %+v: got %q", every, q, got)
+				}
 			}
 		}
-	}
+	})
 }
 
 // countScans returns those of an hour's total by feeder, and how far back it adds up each of some keys.
@@ -483,81 +504,88 @@ func (f *fake) countScans(t *testing.T, c *client.Client, hour int, span keys.Sp
 }
 
 // A meter of 10 s lies among them, and is not read with them.
-// A slow scan is raced by another, which counts too.
-//
-//stage:deadlines
 func TestScatteredDailyMetersTakeFewScans(t *testing.T) {
-	f, c := start(t, 5)
-	f.Shape(1000, 1<<20)
-	for meter := range 600 {
-		feeder := fmt.Sprint(meter / 5)
-		if meter < 200 {
-			feeder = ""
+	onVirtualTime(t, func(t *testing.T) {
+		f, c := start(t, 5)
+		f.Shape(1000, 1<<20)
+		for meter := range 600 {
+			feeder := fmt.Sprint(meter / 5)
+			if meter < 200 {
+				feeder = ""
+			}
+			for day := range 4 {
+				f.put(feeder, fmt.Sprint(meter), "kw", 1440*day, 1)
+			}
 		}
-		for day := range 4 {
-			f.put(feeder, fmt.Sprint(meter), "kw", 1440*day, 1)
+		fast := keys.Series{Feeder: "80", Meter: "402", Channel: "v"}
+		var times []int64
+		for at := time.Duration(0); at < 3*oneDay; at += 10 * time.Second {
+			times = append(times, minute(0).Add(at).UnixNano())
 		}
-	}
-	fast := keys.Series{Feeder: "80", Meter: "402", Channel: "v"}
-	var times []int64
-	for at := time.Duration(0); at < 3*oneDay; at += 10 * time.Second {
-		times = append(times, minute(0).Add(at).UnixNano())
-	}
-	f.Load(fast, times, slices.Repeat([]float64{1}, len(times)))
-	if scans, back, load := f.countScans(t, c, 60, fast.Span()); scans > 30 || back != 4*time.Hour || math.Abs(load-601) > 1e-6 {
-		t.Errorf("%d scans give %v, and the fast meter is read from %s before", scans, load, back)
-	}
+		f.Load(fast, times, slices.Repeat([]float64{1}, len(times)))
+		if scans, back, load := f.countScans(t, c, 60, fast.Span()); scans > 30 || back != 4*time.Hour || math.Abs(load-601) > 1e-6 {
+			t.Errorf("%d scans give %v, and the fast meter is read from %s before", scans, load, back)
+		}
+	})
 }
 
 func TestLongNamesCountTowardsTheFarSeriesThatATotalHolds(t *testing.T) {
-	client.SetMaxFar(t, 50)
-	for channel, all := range map[string]bool{"kw": false, strings.Repeat("k", 500): true} {
-		f, c := start(t, 5)
-		for i := range 40 {
-			f.put("1", fmt.Sprint(i/4), channel, 1440*(i%4), 1)
+	onVirtualTime(t, func(t *testing.T) {
+		client.SetMaxFar(t, 50)
+		for channel, all := range map[string]bool{"kw": false, strings.Repeat("k", 500): true} {
+			f, c := start(t, 5)
+			for i := range 40 {
+				f.put("1", fmt.Sprint(i/4), channel, 1440*(i%4), 1)
+			}
+			if _, back, load := f.countScans(t, c, 60, keys.Feeders("2", "2")); back > 4*time.Hour != all || math.Abs(load-10) > 1e-6 {
+				t.Errorf("names of %d bytes: the load is %v, and other keys are read from %s before", len(channel), load, back)
+			}
 		}
-		if _, back, load := f.countScans(t, c, 60, keys.Feeders("2", "2")); back > 4*time.Hour != all || math.Abs(load-10) > 1e-6 {
-			t.Errorf("names of %d bytes: the load is %v, and other keys are read from %s before", len(channel), load, back)
-		}
-	}
+	})
 }
 
 func TestOnePollWithNoFeederCostsATotalNoScanForEachMeter(t *testing.T) {
-	const meters, poll = 300, 20
-	scansWith := func(perFeeder, unnamed int) int64 {
-		f, c := start(t, 5)
-		f.Shape(f.BlockPoints, 1<<20)
-		for meter := range meters {
-			for half := range 60 {
-				f.put(map[bool]string{false: fmt.Sprint(1 + meter/perFeeder)}[half == unnamed], fmt.Sprint(meter), "kw", 30*half, 1)
+	onVirtualTime(t, func(t *testing.T) {
+		const meters, poll = 300, 20
+		scansWith := func(perFeeder, unnamed int) int64 {
+			f, c := start(t, 5)
+			f.Shape(f.BlockPoints, 1<<20)
+			for meter := range meters {
+				for half := range 60 {
+					f.put(map[bool]string{false: fmt.Sprint(1 + meter/perFeeder)}[half == unnamed], fmt.Sprint(meter), "kw", 30*half, 1)
+				}
+			}
+			var scans atomic.Int64
+			f.beforeScans(func(*protocol.ScanRequest) { scans.Add(1) })
+			if rows := totalRows(t, c, client.SummaryQuery{Query: inHour(client.Query{All: true}, 29, true), Every: time.Hour, Total: true}); len(rows) != 1 || rows[0].Count != meters {
+				t.Fatalf("got %+v", rows)
+			}
+			return scans.Load()
+		}
+		for _, perFeeder := range []int{meters, 3} {
+			if named, unnamed := scansWith(perFeeder, -1), scansWith(perFeeder, poll); unnamed >= named+meters/2 {
+				t.Errorf("a total of %d meters, %d to a feeder, takes %d scans, and %d if the poll names its feeder", meters, perFeeder, unnamed, named)
 			}
 		}
-		var scans atomic.Int64
-		f.beforeScans(func(*protocol.ScanRequest) { scans.Add(1) })
-		if rows := totalRows(t, c, client.SummaryQuery{Query: inHour(client.Query{All: true}, 29, true), Every: time.Hour, Total: true}); len(rows) != 1 || rows[0].Count != meters {
-			t.Fatalf("got %+v", rows)
-		}
-		return scans.Load()
-	}
-	for _, perFeeder := range []int{meters, 3} {
-		if named, unnamed := scansWith(perFeeder, -1), scansWith(perFeeder, poll); unnamed >= named+meters/2 {
-			t.Errorf("a total of %d meters, %d to a feeder, takes %d scans, and %d if the poll names its feeder", meters, perFeeder, unnamed, named)
-		}
-	}
+	})
 }
 
 func TestAWanderingMeterIsEstimatedInEveryWindow(t *testing.T) {
-	for i, last := range wanderersMinute(t) {
-		if last.Estimated < max(last.Count, 1) || i == 0 && (math.Round(last.Sum) != 5 || last.Count != 1) {
-			t.Errorf("in window %d, the last minute has %+v", i, last)
+	onVirtualTime(t, func(t *testing.T) {
+		for i, last := range wanderersMinute(t) {
+			if last.Estimated < max(last.Count, 1) || i == 0 && (math.Round(last.Sum) != 5 || last.Count != 1) {
+				t.Errorf("in window %d, the last minute has %+v", i, last)
+			}
 		}
-	}
+	})
 }
 
 func TestAWanderingMetersTotalIsTheSameInAShortWindow(t *testing.T) {
-	if both := wanderersMinute(t); math.Abs(both[0].Sum-both[1].Sum) > 1e-6 {
-		t.Errorf("one minute has %v and %v", both[0].Sum, both[1].Sum)
-	}
+	onVirtualTime(t, func(t *testing.T) {
+		if both := wanderersMinute(t); math.Abs(both[0].Sum-both[1].Sum) > 1e-6 {
+			t.Errorf("one minute has %v and %v", both[0].Sum, both[1].Sum)
+		}
+	})
 }
 
 // wanderersMinute asks for one minute in a long window and a short one. The nine readings near it show no beat, but those of a week before do.

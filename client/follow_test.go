@@ -11,7 +11,7 @@ import (
 
 // BenchmarkNothingToFollow has the emptiest of answers, so that what following costs shows most.
 func BenchmarkNothingToFollow(b *testing.B) {
-	f := newFake(b, 5, plain)
+	f := newFakeOnSockets(b, 5, plain)
 	recent := func(feeder int) client.Query {
 		return client.Query{Feeders: []client.FeederSpan{client.Feeder(strconv.Itoa(feeder))}, From: time.Now().Add(-5 * time.Minute)}
 	}

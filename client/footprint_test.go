@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"meterline/client"
@@ -35,8 +34,8 @@ func (f *fake) loadVisitors(end time.Time) {
 	}
 }
 
-func startUniqueOnVirtualTime(t *testing.T) (*fake, *client.Client) {
-	f, c := startOnVirtualTime(t, 5)
+func startUnique(t *testing.T) (*fake, *client.Client) {
+	f, c := start(t, 5)
 	f.IDs = client.IDsUnique
 	must(t, c.DeclareIDsUnspread(t.Context(), client.IDsUnique))
 	return f, c
@@ -52,8 +51,8 @@ func usedIn(answer *client.Answer) (used float64, err error) {
 }
 
 func TestAFailedListingBillsNoFeederForAnothersUse(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f, c := startUniqueOnVirtualTime(t)
+	onVirtualTime(t, func(t *testing.T) {
+		f, c := startUnique(t)
 		end := time.Now().Truncate(time.Hour)
 		f.loadVisitors(end)
 		const want = 30 * (30*24 - 5)
@@ -77,24 +76,26 @@ func TestAFailedListingBillsNoFeederForAnothersUse(t *testing.T) {
 
 // The directory is not pinned, so it leads the answer to a feeder that was not.
 func TestALongAnswerByMeterOutlastsAMoveToANewFeeder(t *testing.T) {
-	f, c := start(t, 5)
-	f.Shape(4096, 1<<20)
-	p := plan.Plan{Select: plan.Select{From: minute(0).UnixNano(), To: minute(3000).UnixNano()}, Source: plan.Summaries, Bucket: plan.Bucket{Every: time.Minute}}
-	for meter := range 60 {
-		p.Select.Meters = append(p.Select.Meters, fmt.Sprint(meter))
-		f.loadEvery(keys.Series{Feeder: "1", Meter: fmt.Sprint(meter), Channel: "kw"}, minute(0).UnixNano(), time.Minute, 1000, func(int) float64 { return 1 })
-	}
-	var moved atomic.Bool
-	f.beforeScans(func(scan *protocol.ScanRequest) {
-		if _, pinned := scan.Pins.Get(); pinned && !moved.Swap(true) {
-			f.put("2", "59", "kw", 2000, 1)
+	onVirtualTime(t, func(t *testing.T) {
+		f, c := start(t, 5)
+		f.Shape(4096, 1<<20)
+		p := plan.Plan{Select: plan.Select{From: minute(0).UnixNano(), To: minute(3000).UnixNano()}, Source: plan.Summaries, Bucket: plan.Bucket{Every: time.Minute}}
+		for meter := range 60 {
+			p.Select.Meters = append(p.Select.Meters, fmt.Sprint(meter))
+			f.loadEvery(keys.Series{Feeder: "1", Meter: fmt.Sprint(meter), Channel: "kw"}, minute(0).UnixNano(), time.Minute, 1000, func(int) float64 { return 1 })
+		}
+		var moved atomic.Bool
+		f.beforeScans(func(scan *protocol.ScanRequest) {
+			if _, pinned := scan.Pins.Get(); pinned && !moved.Swap(true) {
+				f.put("2", "59", "kw", 2000, 1)
+			}
+		})
+		answer, rows := c.Run(t.Context(), &p), 0
+		for answer.Next() {
+			rows += len(answer.Digested().Rows)
+		}
+		if answer.Err() != nil || rows != 60*1000 || !moved.Load() {
+			t.Errorf("it has %d rows, with %v: %v", rows, answer.Explain(), answer.Err())
 		}
 	})
-	answer, rows := c.Run(t.Context(), &p), 0
-	for answer.Next() {
-		rows += len(answer.Digested().Rows)
-	}
-	if answer.Err() != nil || rows != 60*1000 || !moved.Load() {
-		t.Errorf("it has %d rows, with %v: %v", rows, answer.Explain(), answer.Err())
-	}
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"meterline/client"
@@ -22,8 +21,9 @@ func TestADeleteReachesSoundRangesWhileTheFirstIsDown(t *testing.T) {
 		deadline time.Duration
 	}{{down: first}, {down: first, deadline: 2 * time.Second}, {down: keys.Span{End: sound.Start}}} {
 		t.Run(fmt.Sprint(i), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				f, c := startOnVirtualTimeWith(t, 5, client.Config{Timeout: 3*time.Second - time.Millisecond, Patience: 3 * time.Second})
+			onVirtualTime(t, func(t *testing.T) {
+				f := newFake(t, 5, plain)
+				c := f.client(t, client.Config{Timeout: 3*time.Second - time.Millisecond, Patience: 3 * time.Second})
 				f.Split(keys.EmptyFeeder.Start)
 				f.Split(sound.Start)
 				f.putHours("6", 0, 1)

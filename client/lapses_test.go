@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"meterline/client"
@@ -40,32 +39,34 @@ func totalOfFeeder(feeder string) client.SummaryQuery {
 var quarterlyLoad = client.Channel{Name: "kw", Kind: client.KindLoad, Interval: quarter}
 
 func TestASwitchedMeterCountsOnOneFeederAtATime(t *testing.T) {
-	for _, ids := range []client.IDs{client.IDsUnique, client.IDsUndeclared, client.IDsPerFeeder} {
-		for _, declares := range []bool{true, false} {
-			f, c := startWithIDs(t, ids)
-			if declares {
-				must(t, c.DeclareChannel(t.Context(), quarterlyLoad))
-			}
-			at := dayNumber(10)
-			f.loadQuarters("1", at, -200, 0)
-			f.loadQuarters("2", at, 0, 200)
-			for way, rows := range map[string][]string{
-				"by feeder":   quartersOf(t, c, at, client.SummaryQuery{Query: client.Query{All: true}, ByFeeder: true}),
-				"each by one": slices.Concat(quartersOf(t, c, at, totalOfFeeder("1")), quartersOf(t, c, at, totalOfFeeder("2"))),
-				"in all":      quartersOf(t, c, at, client.SummaryQuery{Query: client.Query{All: true}, Total: true}),
-			} {
-				if fmt.Sprint(rows) != "[-1:10 0:10 1:10 2:10]" {
-					t.Errorf("ids %v, with an interval %v, %s: %v", ids, declares, way, rows)
+	onVirtualTime(t, func(t *testing.T) {
+		for _, ids := range []client.IDs{client.IDsUnique, client.IDsUndeclared, client.IDsPerFeeder} {
+			for _, declares := range []bool{true, false} {
+				f, c := startWithIDs(t, ids)
+				if declares {
+					must(t, c.DeclareChannel(t.Context(), quarterlyLoad))
+				}
+				at := dayNumber(10)
+				f.loadQuarters("1", at, -200, 0)
+				f.loadQuarters("2", at, 0, 200)
+				for way, rows := range map[string][]string{
+					"by feeder":   quartersOf(t, c, at, client.SummaryQuery{Query: client.Query{All: true}, ByFeeder: true}),
+					"each by one": slices.Concat(quartersOf(t, c, at, totalOfFeeder("1")), quartersOf(t, c, at, totalOfFeeder("2"))),
+					"in all":      quartersOf(t, c, at, client.SummaryQuery{Query: client.Query{All: true}, Total: true}),
+				} {
+					if fmt.Sprint(rows) != "[-1:10 0:10 1:10 2:10]" {
+						t.Errorf("ids %v, with an interval %v, %s: %v", ids, declares, way, rows)
+					}
 				}
 			}
 		}
-	}
+	})
 }
 
 // Until its hold has run out, the old feeder cannot tell that from a late reading.
 func TestAnOverdueMeterIsEstimatedInTheBucketsThatHaveEnded(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f, c := startUniqueOnVirtualTime(t)
+	onVirtualTime(t, func(t *testing.T) {
+		f, c := startUnique(t)
 		must(t, c.DeclareChannel(t.Context(), quarterlyLoad))
 		at := time.Now().Truncate(time.Hour).Add(2 * time.Hour)
 		f.loadQuarters("1", at, -200, 0)
@@ -81,8 +82,8 @@ func TestAnOverdueMeterIsEstimatedInTheBucketsThatHaveEnded(t *testing.T) {
 
 // Its row of the day has only ten minutes, and that figure falls once the hold has run out.
 func TestAnOverdueMeterIsEstimatedInAWindowThatHasEnded(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f, c := startUniqueOnVirtualTime(t)
+	onVirtualTime(t, func(t *testing.T) {
+		f, c := startUnique(t)
 		must(t, c.DeclareChannel(t.Context(), quarterlyLoad))
 		at := time.Now().Truncate(oneDay).Add(30 * time.Hour)
 		f.loadQuarters("1", at, -200, 0)
@@ -100,14 +101,16 @@ func TestAnOverdueMeterIsEstimatedInAWindowThatHasEnded(t *testing.T) {
 
 // A keeper of the earlier program would give the other figure.
 func TestAHoldLapsesOnlyFromVersion7(t *testing.T) {
-	for version, want := range map[format.Version]string{6: "[-1:10 0:10 1:5]", 7: "[-1:10]"} {
-		f := newFake(t, 5, transport.Security{Member: memberAt(version)})
-		c := f.client(t, client.Config{})
-		f.loadQuarters("1", dayNumber(10), -200, 0)
-		if rows := quartersOf(t, c, dayNumber(10), totalOfFeeder("1")); fmt.Sprint(rows) != want {
-			t.Errorf("at version %d it has %v, want %v", version, rows, want)
+	onVirtualTime(t, func(t *testing.T) {
+		for version, want := range map[format.Version]string{6: "[-1:10 0:10 1:5]", 7: "[-1:10]"} {
+			f := newFake(t, 5, transport.Security{Member: memberAt(version)})
+			c := f.client(t, client.Config{})
+			f.loadQuarters("1", dayNumber(10), -200, 0)
+			if rows := quartersOf(t, c, dayNumber(10), totalOfFeeder("1")); fmt.Sprint(rows) != want {
+				t.Errorf("at version %d it has %v, want %v", version, rows, want)
+			}
 		}
-	}
+	})
 }
 
 // awayFor has a meter leave feeder 1 for some readings.
@@ -123,49 +126,53 @@ func awayFor(t *testing.T, ids client.IDs, readings int) (*client.Client, time.T
 
 // Its own feeder takes that for one missed reading.
 func TestAMeterThatIsAwayForOneReadingCountsOnceOrIsMarked(t *testing.T) {
-	byFeeder, inAll := client.SummaryQuery{Query: client.Query{All: true}, ByFeeder: true}, client.SummaryQuery{Query: client.Query{All: true}, Total: true}
-	byMeter := totalOfFeeder("2")
-	byMeter.Meters = []string{"1"}
-	for _, each := range []struct {
-		ids  client.IDs
-		away int
-		q    client.SummaryQuery
-		want string
-	}{
-		{client.IDsUnique, 1, byFeeder, "[-1:10 0:10 1:10 2:10 0:0?]"},
-		{client.IDsUnique, 1, totalOfFeeder("2"), "[0:0?]"},
-		{client.IDsUnique, 1, byMeter, "[0:0?]"},
-		{client.IDsUndeclared, 1, totalOfFeeder("2"), "[0:10?]"},
-		{client.IDsPerFeeder, 1, totalOfFeeder("2"), "[0:10]"},
-		{client.IDsUnique, 1, inAll, "[-1:10 0:10 1:10 2:10]"},
-		{client.IDsUnique, 2, byFeeder, "[-1:10 2:10 0:10 1:10]"},
-	} {
-		c, at := awayFor(t, each.ids, each.away)
-		if rows := quartersOf(t, c, at, each.q); fmt.Sprint(rows) != each.want {
-			t.Errorf("with ids %v, and away for %d, %+v has %v, want %v", each.ids, each.away, each.q.Query, rows, each.want)
+	onVirtualTime(t, func(t *testing.T) {
+		byFeeder, inAll := client.SummaryQuery{Query: client.Query{All: true}, ByFeeder: true}, client.SummaryQuery{Query: client.Query{All: true}, Total: true}
+		byMeter := totalOfFeeder("2")
+		byMeter.Meters = []string{"1"}
+		for _, each := range []struct {
+			ids  client.IDs
+			away int
+			q    client.SummaryQuery
+			want string
+		}{
+			{client.IDsUnique, 1, byFeeder, "[-1:10 0:10 1:10 2:10 0:0?]"},
+			{client.IDsUnique, 1, totalOfFeeder("2"), "[0:0?]"},
+			{client.IDsUnique, 1, byMeter, "[0:0?]"},
+			{client.IDsUndeclared, 1, totalOfFeeder("2"), "[0:10?]"},
+			{client.IDsPerFeeder, 1, totalOfFeeder("2"), "[0:10]"},
+			{client.IDsUnique, 1, inAll, "[-1:10 0:10 1:10 2:10]"},
+			{client.IDsUnique, 2, byFeeder, "[-1:10 2:10 0:10 1:10]"},
+		} {
+			c, at := awayFor(t, each.ids, each.away)
+			if rows := quartersOf(t, c, at, each.q); fmt.Sprint(rows) != each.want {
+				t.Errorf("with ids %v, and away for %d, %+v has %v, want %v", each.ids, each.away, each.q.Query, rows, each.want)
+			}
 		}
-	}
+	})
 }
 
 func TestAReadingThatStandsAloneIsMeasuredIfNoOtherFeederHasItsTime(t *testing.T) {
-	for name, c := range map[string]struct {
-		ids      client.IDs
-		from, to int
-	}{"the meter was there before": {client.IDsUnique, -200, 0}, "a namesake misses nothing": {client.IDsUndeclared, -200, 200}} {
-		f, db := startWithIDs(t, c.ids)
-		must(t, db.DeclareChannel(t.Context(), quarterlyLoad))
-		f.loadQuarters("1", dayNumber(10), c.from, c.to)
-		f.loadQuarters("2", dayNumber(10), 0, 1)
-		if rows := quartersOf(t, db, dayNumber(10), totalOfFeeder("2")); fmt.Sprint(rows) != "[0:10]" {
-			t.Errorf("%s: it has %v", name, rows)
+	onVirtualTime(t, func(t *testing.T) {
+		for name, c := range map[string]struct {
+			ids      client.IDs
+			from, to int
+		}{"the meter was there before": {client.IDsUnique, -200, 0}, "a namesake misses nothing": {client.IDsUndeclared, -200, 200}} {
+			f, db := startWithIDs(t, c.ids)
+			must(t, db.DeclareChannel(t.Context(), quarterlyLoad))
+			f.loadQuarters("1", dayNumber(10), c.from, c.to)
+			f.loadQuarters("2", dayNumber(10), 0, 1)
+			if rows := quartersOf(t, db, dayNumber(10), totalOfFeeder("2")); fmt.Sprint(rows) != "[0:10]" {
+				t.Errorf("%s: it has %v", name, rows)
+			}
 		}
-	}
+	})
 }
 
 func TestAReadingThatStandsAloneIsEstimatedWhileItsOtherFeedersCannotBeRead(t *testing.T) {
 	for _, down := range []keys.Span{keys.DirectorySpace, keys.Feeders("1", "1")} {
-		synctest.Test(t, func(t *testing.T) {
-			f, c := startUniqueOnVirtualTime(t)
+		onVirtualTime(t, func(t *testing.T) {
+			f, c := startUnique(t)
 			must(t, c.DeclareChannel(t.Context(), quarterlyLoad))
 			at := time.Now().Truncate(time.Hour).Add(-100 * time.Hour)
 			f.loadQuarters("1", at, -200, -100)

@@ -18,26 +18,28 @@ func TestALookUpOfManyMetersTakesNoScanForEach(t *testing.T) {
 		"scattered times":      {1, 24 * 60},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f, c := start(t, 5)
-			var readings []client.Reading
-			for i := range meters {
-				f.put(fmt.Sprint(i%poll.feeders), fmt.Sprint(i), "kw", 0, 1)
-				readings = append(readings, client.Reading{Meter: fmt.Sprint(i), Channel: "kw", Time: minute(1 + i*poll.minutesApart).UnixNano()})
-			}
-			var mu sync.Mutex
-			scanned := map[keys.Span]bool{}
-			f.beforeScans(func(r *protocol.ScanRequest) {
+			onVirtualTime(t, func(t *testing.T) {
+				f, c := start(t, 5)
+				var readings []client.Reading
+				for i := range meters {
+					f.put(fmt.Sprint(i%poll.feeders), fmt.Sprint(i), "kw", 0, 1)
+					readings = append(readings, client.Reading{Meter: fmt.Sprint(i), Channel: "kw", Time: minute(1 + i*poll.minutesApart).UnixNano()})
+				}
+				var mu sync.Mutex
+				scanned := map[keys.Span]bool{}
+				f.beforeScans(func(r *protocol.ScanRequest) {
+					mu.Lock()
+					defer mu.Unlock()
+					scanned[r.Selection.Span] = true
+				})
+				_, err := c.FeedersOf(t.Context(), readings)
+				must(t, err)
 				mu.Lock()
 				defer mu.Unlock()
-				scanned[r.Selection.Span] = true
+				if len(scanned) >= meters/10 {
+					t.Errorf("%d meters took %d scans", meters, len(scanned))
+				}
 			})
-			_, err := c.FeedersOf(t.Context(), readings)
-			must(t, err)
-			mu.Lock()
-			defer mu.Unlock()
-			if len(scanned) >= meters/10 {
-				t.Errorf("%d meters took %d scans", meters, len(scanned))
-			}
 		})
 	}
 }

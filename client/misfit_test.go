@@ -30,51 +30,61 @@ func (f randomFleet) wrongOnceAlone(final, initial, want float64) error {
 
 func TestANamesakeDoesNotTakeTheExchangeOfADeletedMeter(t *testing.T) {
 	t.Parallel()
-	f := newRandomFleet(t, 1)
-	f.fileSteady("1", 1000.125)
-	f.fileSteady("2", 1000)
-	must(t, f.wrongOnceAlone(1036.875, 1036.125, 12))
+	onVirtualTime(t, func(t *testing.T) {
+		f := newRandomFleet(t, 1)
+		f.fileSteady("1", 1000.125)
+		f.fileSteady("2", 1000)
+		must(t, f.wrongOnceAlone(1036.875, 1036.125, 12))
 
-	none := swap
-	none.Feeder = "2"
-	must(t, f.client.WithdrawExchanges(t.Context(), []client.Exchange{none}))
-	f.expectSwapHours("2", 12)
+		none := swap
+		none.Feeder = "2"
+		must(t, f.client.WithdrawExchanges(t.Context(), []client.Exchange{none}))
+		f.expectSwapHours("2", 12)
+	})
 }
 
 func TestARefiledStepThatLooksSoundKeepsItsExchange(t *testing.T) {
 	t.Parallel()
-	f := newRandomFleet(t, 1)
-	f.fileSteady("1", 1000)
-	f.fileSteady("2", 1000)
-	must(t, f.wrongOnceAlone(1046.5, 1026.5, 32))
-	if got := f.swapHoursOn("2"); got.Sum != 32 {
-		t.Errorf("the increase is %+v", got)
-	}
+	onVirtualTime(t, func(t *testing.T) {
+		f := newRandomFleet(t, 1)
+		f.fileSteady("1", 1000)
+		f.fileSteady("2", 1000)
+		must(t, f.wrongOnceAlone(1046.5, 1026.5, 32))
+		if got := f.swapHoursOn("2"); got.Sum != 32 {
+			t.Errorf("the increase is %+v", got)
+		}
+	})
 }
 
 func TestAStepThatIsRefiledWithOtherValuesIsMarkedIfItLooksSound(t *testing.T) {
 	t.Parallel()
-	f := newRandomFleet(t, 1)
-	f.fileSteady("1", 1000.125)
-	f.fileSteady("2", 1000)
-	must(t, f.wrongOnceAlone(1046.5, 1026.5, 32))
+	onVirtualTime(t, func(t *testing.T) {
+		f := newRandomFleet(t, 1)
+		f.fileSteady("1", 1000.125)
+		f.fileSteady("2", 1000)
+		must(t, f.wrongOnceAlone(1046.5, 1026.5, 32))
+	})
 }
 
 // A refiling that corrects the readings gives the very same points, so only the admin can tell.
 func TestANamesakeDoesNotTakeAnExchangeThatExplainsItsOwnBurst(t *testing.T) {
 	t.Parallel()
-	f := newRandomFleet(t, 1)
-	f.fileSteady("1", 1000.125)
-	f.fileSwapped("2", 0, 72)
-	must(t, f.wrongOnceAlone(swap.Final, swap.Initial, 15))
+	onVirtualTime(t, func(t *testing.T) {
+		f := newRandomFleet(t, 1)
+		f.fileSteady("1", 1000.125)
+		f.fileSwapped("2", 0, 72)
+		must(t, f.wrongOnceAlone(swap.Final, swap.Initial, 15))
 
-	f.declareSwap("2", swap.Final)
-	f.expectSwapHours("2", 12)
+		f.declareSwap("2", swap.Final)
+		f.expectSwapHours("2", 12)
+	})
 }
 
 func TestANamesakeDoesNotTakeAnExchangeThatWasDeclaredAheadOfItsReadings(t *testing.T) {
 	t.Parallel()
-	f := newRandomFleet(t, 1)
-	f.fileSwapped("2", 0, 72)
-	must(t, f.wrongOnceAlone(swap.Final, swap.Initial, 15))
+	onVirtualTime(t, func(t *testing.T) {
+		f := newRandomFleet(t, 1)
+		f.fileSwapped("2", 0, 72)
+		must(t, f.wrongOnceAlone(swap.Final, swap.Initial, 15))
+	})
 }

@@ -88,8 +88,10 @@ func forRacingSites(t *testing.T, check func(t *testing.T, c *client.Client, fee
 	for _, raced := range []int{fewScans, everyScan} {
 		for seed := range uint64(48) {
 			t.Run(fmt.Sprint(seed, " ", raced), func(t *testing.T) {
-				c, feederOf := racingSite(t, seed, raced)
-				check(t, c, feederOf)
+				onVirtualTime(t, func(t *testing.T) {
+					c, feederOf := racingSite(t, seed, raced)
+					check(t, c, feederOf)
+				})
 			})
 		}
 	}
@@ -186,34 +188,38 @@ func TestSummariesCountAReadingOnceWhileItGetsItsFeeder(t *testing.T) {
 }
 
 func TestLastReadingsAndSummariesAreServedWhileReadingsKeepGettingTheirFeeders(t *testing.T) {
-	var latest, summaries error
-	for seed := range uint64(16) {
-		c, _ := racingSite(t, seed, everyScan)
-		rows, err := readRows(t.Context(), c, client.Query{All: true, Latest: true, To: minute(100)})
-		once(t, rows)
-		latest = cmp.Or(latest, err)
-		c, _ = racingSite(t, seed, everyScan)
-		_, err = sumsOrError(t, c, client.SummaryQuery{Query: client.Query{All: true}})
-		summaries = cmp.Or(summaries, err)
-	}
-	must(t, errors.Join(latest, summaries))
+	onVirtualTime(t, func(t *testing.T) {
+		var latest, summaries error
+		for seed := range uint64(16) {
+			c, _ := racingSite(t, seed, everyScan)
+			rows, err := readRows(t.Context(), c, client.Query{All: true, Latest: true, To: minute(100)})
+			once(t, rows)
+			latest = cmp.Or(latest, err)
+			c, _ = racingSite(t, seed, everyScan)
+			_, err = sumsOrError(t, c, client.SummaryQuery{Query: client.Query{All: true}})
+			summaries = cmp.Or(summaries, err)
+		}
+		must(t, errors.Join(latest, summaries))
+	})
 }
 
 var nine = keys.Feeders("9", "9")
 
 func TestAnUnusedEmptyFeederCostsNoScan(t *testing.T) {
-	f, c := start(t, 5)
-	f.put("9", "1", "kw", 0, 2)
-	var others atomic.Int64
-	f.beforeScans(func(scan *protocol.ScanRequest) {
-		if !scan.Selection.Span.Covers(nine) {
-			others.Add(1)
+	onVirtualTime(t, func(t *testing.T) {
+		f, c := start(t, 5)
+		f.put("9", "1", "kw", 0, 2)
+		var others atomic.Int64
+		f.beforeScans(func(scan *protocol.ScanRequest) {
+			if !scan.Selection.Span.Covers(nine) {
+				others.Add(1)
+			}
+		})
+		rows, err := readRows(t.Context(), c, client.Query{All: true})
+		if must(t, err); len(rows) != 1 || rows[0].Value != 2 || others.Load() > 0 {
+			t.Errorf("got %v, and %d more scans were made", rows, others.Load())
 		}
 	})
-	rows, err := readRows(t.Context(), c, client.Query{All: true})
-	if must(t, err); len(rows) != 1 || rows[0].Value != 2 || others.Load() > 0 {
-		t.Errorf("got %v, and %d more scans were made", rows, others.Load())
-	}
 }
 
 // sums returns what each feeder's rows add up to.
@@ -241,16 +247,18 @@ func (f *fake) register(feeder, meter string) {
 }
 
 func TestIncreasesThatOverlapAReplacementHaveTheGrowthOnce(t *testing.T) {
-	f, c := start(t, 5)
-	f.register("", "1")
-	f.beforeScans(func(scan *protocol.ScanRequest) {
-		if scan.Digest != nil && scan.Digest.Kind == digest.Totals && scan.Selection.Span.Covers(nine) {
-			f.register("9", "1")
+	onVirtualTime(t, func(t *testing.T) {
+		f, c := start(t, 5)
+		f.register("", "1")
+		f.beforeScans(func(scan *protocol.ScanRequest) {
+			if scan.Digest != nil && scan.Digest.Kind == digest.Totals && scan.Selection.Span.Covers(nine) {
+				f.register("9", "1")
+			}
+		})
+		if each := sums(t, c, client.SummaryQuery{Query: client.Query{All: true}, Increase: true}); each[""]+each["9"] != 10 {
+			t.Errorf("a growth of 10 is given as %v", each)
 		}
 	})
-	if each := sums(t, c, client.SummaryQuery{Query: client.Query{All: true}, Increase: true}); each[""]+each["9"] != 10 {
-		t.Errorf("a growth of 10 is given as %v", each)
-	}
 }
 
 var (
@@ -274,26 +282,28 @@ func (f *fake) removeMeter(meter string) {
 
 // Meter "both" has been on both. Before every scan, two collectors write, and others' readings are deleted.
 func TestOrdinaryWritesAndDeletesFailNoIncrease(t *testing.T) {
-	f, c := start(t, 5)
-	f.register("", "kept")
-	f.register("", "both")
-	f.register("9", "both")
-	n := 0
-	f.beforeScans(func(*protocol.ScanRequest) {
-		n++
-		for feeder, meter := range map[string]string{"": "never", "9": "always"} {
-			f.put(feeder, meter, "kw", n%10, 1)
-			f.put(feeder, fmt.Sprint(meter, n), "kw", 0, 1)
-			f.removeMeter(fmt.Sprint(meter, n-1))
+	onVirtualTime(t, func(t *testing.T) {
+		f, c := start(t, 5)
+		f.register("", "kept")
+		f.register("", "both")
+		f.register("9", "both")
+		n := 0
+		f.beforeScans(func(*protocol.ScanRequest) {
+			n++
+			for feeder, meter := range map[string]string{"": "never", "9": "always"} {
+				f.put(feeder, meter, "kw", n%10, 1)
+				f.put(feeder, fmt.Sprint(meter, n), "kw", 0, 1)
+				f.removeMeter(fmt.Sprint(meter, n-1))
+			}
+		})
+		for _, q := range []client.SummaryQuery{growthByFeeder, {Query: client.Query{All: true}, Increase: true}, {Query: client.Query{Feeders: emptyFeeder}, Total: true, Increase: true}} {
+			if each := sums(t, c, q); each[""] != 10 {
+				t.Errorf("got %v for %+v", each, q)
+			}
 		}
+		_, err := readRows(t.Context(), c, client.Query{All: true})
+		must(t, err)
 	})
-	for _, q := range []client.SummaryQuery{growthByFeeder, {Query: client.Query{All: true}, Increase: true}, {Query: client.Query{Feeders: emptyFeeder}, Total: true, Increase: true}} {
-		if each := sums(t, c, q); each[""] != 10 {
-			t.Errorf("got %v for %+v", each, q)
-		}
-	}
-	_, err := readRows(t.Context(), c, client.Query{All: true})
-	must(t, err)
 }
 
 // Before every scan that reads values, another meter's readings get their feeder.
@@ -315,164 +325,178 @@ func TestTotalsAndGroupsAreServedWhileReadingsKeepGettingTheirFeeders(t *testing
 		"a count of readings":   {plan.Plan{Groups: []plan.Group{{Measures: []plan.Measure{{Op: plan.Count}}}}}, 0, 10},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f, db := start(t, 5)
-			f.Split(keys.EmptyFeeder.End)
-			for meter := range meters {
-				f.register("", fmt.Sprint(meter))
-			}
-			moves := 0
-			stop := f.beforeScans(func(scan *protocol.ScanRequest) {
-				if kind := digest.KindOf(scan.Digest); kind == 0 || kind == digest.Totals || kind == digest.Stepped {
-					f.register(fmt.Sprint(8+moves%2), fmt.Sprint(moves*997%meters))
-					moves++
+			onVirtualTime(t, func(t *testing.T) {
+				f, db := start(t, 5)
+				f.Split(keys.EmptyFeeder.End)
+				for meter := range meters {
+					f.register("", fmt.Sprint(meter))
+				}
+				moves := 0
+				stop := f.beforeScans(func(scan *protocol.ScanRequest) {
+					if kind := digest.KindOf(scan.Digest); kind == 0 || kind == digest.Totals || kind == digest.Stepped {
+						f.register(fmt.Sprint(8+moves%2), fmt.Sprint(moves*997%meters))
+						moves++
+					}
+				})
+				c.Select = plan.Select{All: true, From: minute(0).UnixNano(), To: minute(10).UnixNano()}
+				rows, _, err := runPlan(t, db, &c.Plan)
+				must(t, err)
+				got := 0.0
+				for i, row := range rows {
+					if got += row.Figures[c.figure]; i > 0 && row.Key() <= rows[i-1].Key() {
+						t.Errorf("%v follows %v", row, rows[i-1])
+					}
+				}
+				if stop(); got != c.each*meters || moves >= meters {
+					t.Errorf("got %v for %v, beside %d moves", got, c.each*meters, moves)
 				}
 			})
-			c.Select = plan.Select{All: true, From: minute(0).UnixNano(), To: minute(10).UnixNano()}
-			rows, _, err := runPlan(t, db, &c.Plan)
-			must(t, err)
-			got := 0.0
-			for i, row := range rows {
-				if got += row.Figures[c.figure]; i > 0 && row.Key() <= rows[i-1].Key() {
-					t.Errorf("%v follows %v", row, rows[i-1])
-				}
-			}
-			if stop(); got != c.each*meters || moves >= meters {
-				t.Errorf("got %v for %v, beside %d moves", got, c.each*meters, moves)
-			}
 		})
 	}
 }
 
 func TestATotalThatIsOvertakenEveryTimeIsWhole(t *testing.T) {
-	for _, partial := range []bool{false, true} {
-		f, c := start(t, 5)
-		for channel := range 200 {
-			f.put("", "1", fmt.Sprint(channel), 0, 1)
+	onVirtualTime(t, func(t *testing.T) {
+		for _, partial := range []bool{false, true} {
+			f, c := start(t, 5)
+			for channel := range 200 {
+				f.put("", "1", fmt.Sprint(channel), 0, 1)
+			}
+			f.put("9", "1", "kw", 0, 1)
+			q := client.SummaryQuery{Query: client.Query{All: true, Partial: partial}, ByFeeder: true}
+			calm, replaced := sums(t, c, q), 0
+			f.beforeTotalsOf(keys.Meter("9", "1"), func() {
+				f.put("9", "1", fmt.Sprint(replaced), 0, 1)
+				replaced++
+			})
+			if each := sums(t, c, q); math.Abs(each[""]+each["9"]-calm[""]-calm["9"]) > 1e-9 {
+				t.Errorf("partial %v: got %v for %v", partial, each, calm)
+			}
 		}
-		f.put("9", "1", "kw", 0, 1)
-		q := client.SummaryQuery{Query: client.Query{All: true, Partial: partial}, ByFeeder: true}
-		calm, replaced := sums(t, c, q), 0
-		f.beforeTotalsOf(keys.Meter("9", "1"), func() {
-			f.put("9", "1", fmt.Sprint(replaced), 0, 1)
-			replaced++
-		})
-		if each := sums(t, c, q); math.Abs(each[""]+each["9"]-calm[""]-calm["9"]) > 1e-9 {
-			t.Errorf("partial %v: got %v for %v", partial, each, calm)
-		}
-	}
+	})
 }
 
 func TestAnIncreaseThatIsTooLongToHoldHasAMovingMetersGrowthOnce(t *testing.T) {
-	const meters = 5000
-	f, c := start(t, 5)
-	for meter := range meters {
-		f.register("", fmt.Sprint(meter))
-	}
-	moves := 0
-	f.beforeTotalsOf(nine, func() { f.register("9", fmt.Sprint(moves)); moves++ })
-	if each := sums(t, c, client.SummaryQuery{Query: client.Query{All: true}, Increase: true}); each[""]+each["9"] != 10*meters || moves == 0 {
-		t.Errorf("got %v after %d moves", each, moves)
-	}
-}
-
-func TestATotalThatOverlapsAReplacementAndItsDeleteHasTheGrowthOnce(t *testing.T) {
-	f, c := start(t, 5)
-	f.register("", "1")
-	f.register("", "2")
-	var replaced, deleted bool
-	f.beforeScans(func(scan *protocol.ScanRequest) {
-		switch totals := scan.Digest != nil && scan.Digest.Kind == digest.Totals; {
-		case !replaced && totals && scan.Selection.Span.Covers(nine):
-			f.register("9", "1")
-			replaced = true
-		case replaced && !deleted && !totals:
-			f.removeMeter("1")
-			deleted = true
-		}
-	})
-	if each := sums(t, c, growthByFeeder); !deleted || !maps.Equal(each, map[string]float64{"": 10}) {
-		t.Errorf("got %v", each)
-	}
-}
-
-func TestALongAnswerOfPointsGivesAMovingReadingOnce(t *testing.T) {
-	const meters = 5000
-	f, c := start(t, 5)
-	for meter := range meters {
-		f.register("", fmt.Sprint(meter))
-	}
-	f.put("9", "1", "kwh", 20, 1)
-	f.beforeScans(func(scan *protocol.ScanRequest) {
-		if scan.Digest == nil && scan.Selection.Span.Covers(nine) {
-			f.register("9", "1")
-			f.put("9", "2", "kwh", 5, 7)
-		}
-	})
-	points, rows := map[string]int{}, c.Query(t.Context(), client.Query{Feeders: emptyAndNine})
-	for rows.Next() {
-		points[rows.Columns().Feeder] += len(rows.Columns().Times)
-	}
-	if must(t, rows.Err()); points[""]+points["9"] != 11*meters+1 {
-		t.Errorf("the feeders have %v points", points)
-	}
-}
-
-func TestALongSummaryCountsAMovingReadingOnce(t *testing.T) {
-	const meters = 5000
-	for _, movesTo := range []string{"9", "1"} {
+	onVirtualTime(t, func(t *testing.T) {
+		const meters = 5000
 		f, c := start(t, 5)
 		for meter := range meters {
 			f.register("", fmt.Sprint(meter))
 		}
 		moves := 0
-		f.beforeScans(func(scan *protocol.ScanRequest) {
-			if digest.KindOf(scan.Digest) == digest.Summaries && scan.Selection.Span.Covers(nine) {
-				f.register(movesTo, fmt.Sprint(moves))
-				moves++
-			}
-		})
-		each := sums(t, c, client.SummaryQuery{Query: client.Query{Feeders: []client.FeederSpan{{Last: "9"}}}})
-		if each[""]+each[movesTo] != 10045*meters {
-			t.Errorf("a move to feeder %s gives %v", movesTo, each)
+		f.beforeTotalsOf(nine, func() { f.register("9", fmt.Sprint(moves)); moves++ })
+		if each := sums(t, c, client.SummaryQuery{Query: client.Query{All: true}, Increase: true}); each[""]+each["9"] != 10*meters || moves == 0 {
+			t.Errorf("got %v after %d moves", each, moves)
 		}
-	}
+	})
 }
 
-func TestLongOrCutAnswersHaveEachReadingOnceWhileAHistoryGetsItsFeeders(t *testing.T) {
-	for name, c := range map[string]struct{ meters, frameBytes int }{"long": {5000, 1 << 20}, "cut": {12, 1}} {
-		for _, source := range []plan.Source{plan.Summaries, plan.Latest} {
-			f, db := start(t, 5)
-			f.Shape(2, c.frameBytes)
-			f.Split(keys.EmptyFeeder.End)
-			for meter := range c.meters {
+func TestATotalThatOverlapsAReplacementAndItsDeleteHasTheGrowthOnce(t *testing.T) {
+	onVirtualTime(t, func(t *testing.T) {
+		f, c := start(t, 5)
+		f.register("", "1")
+		f.register("", "2")
+		var replaced, deleted bool
+		f.beforeScans(func(scan *protocol.ScanRequest) {
+			switch totals := scan.Digest != nil && scan.Digest.Kind == digest.Totals; {
+			case !replaced && totals && scan.Selection.Span.Covers(nine):
+				f.register("9", "1")
+				replaced = true
+			case replaced && !deleted && !totals:
+				f.removeMeter("1")
+				deleted = true
+			}
+		})
+		if each := sums(t, c, growthByFeeder); !deleted || !maps.Equal(each, map[string]float64{"": 10}) {
+			t.Errorf("got %v", each)
+		}
+	})
+}
+
+func TestALongAnswerOfPointsGivesAMovingReadingOnce(t *testing.T) {
+	onVirtualTime(t, func(t *testing.T) {
+		const meters = 5000
+		f, c := start(t, 5)
+		for meter := range meters {
+			f.register("", fmt.Sprint(meter))
+		}
+		f.put("9", "1", "kwh", 20, 1)
+		f.beforeScans(func(scan *protocol.ScanRequest) {
+			if scan.Digest == nil && scan.Selection.Span.Covers(nine) {
+				f.register("9", "1")
+				f.put("9", "2", "kwh", 5, 7)
+			}
+		})
+		points, rows := map[string]int{}, c.Query(t.Context(), client.Query{Feeders: emptyAndNine})
+		for rows.Next() {
+			points[rows.Columns().Feeder] += len(rows.Columns().Times)
+		}
+		if must(t, rows.Err()); points[""]+points["9"] != 11*meters+1 {
+			t.Errorf("the feeders have %v points", points)
+		}
+	})
+}
+
+func TestALongSummaryCountsAMovingReadingOnce(t *testing.T) {
+	onVirtualTime(t, func(t *testing.T) {
+		const meters = 5000
+		for _, movesTo := range []string{"9", "1"} {
+			f, c := start(t, 5)
+			for meter := range meters {
 				f.register("", fmt.Sprint(meter))
 			}
-			f.put("9", "0", "kwh", 0, 1000)
 			moves := 0
-			f.beforeScans(func(*protocol.ScanRequest) {
-				for range 5 {
-					at := 10 - moves/12%11
-					f.put("9", fmt.Sprint(moves%12), "kwh", at, float64(1000+at))
+			f.beforeScans(func(scan *protocol.ScanRequest) {
+				if digest.KindOf(scan.Digest) == digest.Summaries && scan.Selection.Span.Covers(nine) {
+					f.register(movesTo, fmt.Sprint(moves))
 					moves++
 				}
 			})
-			p := &plan.Plan{Select: everything(), Source: source, Bucket: plan.Bucket{Every: 4 * time.Minute}}
-			if p.Select.Apart = false; source == plan.Latest {
-				p.Filter = plan.Below(2000)
-			}
-			rows, _, err := runPlan(t, db, p)
-			if err != nil {
-				t.Fatalf("%s, source %d: %v", name, source, err)
-			}
-			sum, readings, meters := 0.0, map[meterMinute]bool{}, map[string]bool{}
-			for _, row := range rows {
-				if readings[readingOf(routetest.Row{Series: row.Series, Time: row.Time})], meters[row.Meter] = true, true; source == plan.Summaries {
-					sum += row.Figures[plan.FigureSum]
-				}
-			}
-			if len(meters) != c.meters || source == plan.Summaries && sum != float64(11055*c.meters) || source == plan.Latest && len(readings) != len(rows) {
-				t.Errorf("%s, source %d: %d rows have %d meters, %d times and the sum %v", name, source, len(rows), len(meters), len(readings), sum)
+			each := sums(t, c, client.SummaryQuery{Query: client.Query{Feeders: []client.FeederSpan{{Last: "9"}}}})
+			if each[""]+each[movesTo] != 10045*meters {
+				t.Errorf("a move to feeder %s gives %v", movesTo, each)
 			}
 		}
-	}
+	})
+}
+
+func TestLongOrCutAnswersHaveEachReadingOnceWhileAHistoryGetsItsFeeders(t *testing.T) {
+	onVirtualTime(t, func(t *testing.T) {
+		for name, c := range map[string]struct{ meters, frameBytes int }{"long": {5000, 1 << 20}, "cut": {12, 1}} {
+			for _, source := range []plan.Source{plan.Summaries, plan.Latest} {
+				f, db := start(t, 5)
+				f.Shape(2, c.frameBytes)
+				f.Split(keys.EmptyFeeder.End)
+				for meter := range c.meters {
+					f.register("", fmt.Sprint(meter))
+				}
+				f.put("9", "0", "kwh", 0, 1000)
+				moves := 0
+				f.beforeScans(func(*protocol.ScanRequest) {
+					for range 5 {
+						at := 10 - moves/12%11
+						f.put("9", fmt.Sprint(moves%12), "kwh", at, float64(1000+at))
+						moves++
+					}
+				})
+				p := &plan.Plan{Select: everything(), Source: source, Bucket: plan.Bucket{Every: 4 * time.Minute}}
+				if p.Select.Apart = false; source == plan.Latest {
+					p.Filter = plan.Below(2000)
+				}
+				rows, _, err := runPlan(t, db, p)
+				if err != nil {
+					t.Fatalf("%s, source %d: %v", name, source, err)
+				}
+				sum, readings, meters := 0.0, map[meterMinute]bool{}, map[string]bool{}
+				for _, row := range rows {
+					if readings[readingOf(routetest.Row{Series: row.Series, Time: row.Time})], meters[row.Meter] = true, true; source == plan.Summaries {
+						sum += row.Figures[plan.FigureSum]
+					}
+				}
+				if len(meters) != c.meters || source == plan.Summaries && sum != float64(11055*c.meters) || source == plan.Latest && len(readings) != len(rows) {
+					t.Errorf("%s, source %d: %d rows have %d meters, %d times and the sum %v", name, source, len(rows), len(meters), len(readings), sum)
+				}
+			}
+		}
+	})
 }

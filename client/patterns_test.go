@@ -26,27 +26,29 @@ func errorsWhere(t *testing.T, c *client.Client, where ...client.Condition) (all
 }
 
 func TestAListOrAPatternOfValuesIsRefusedUnlessAMeterHasHadIt(t *testing.T) {
-	f, c := start(t, 5)
-	f.put("1", "1", "kw", 0, 1)
-	w := &town{t: t, db: c}
-	for meter, value := range map[string]string{"1": "T1", "2": "T2", "3": "T1,T3", "4": "5*"} {
-		w.rows = append(w.rows, attribute.Row{Meter: meter, Values: []string{value}})
-	}
-	w.loadRows()
-	for value, word := range map[string]string{"T1,T2": "list", "T9, T2": "list", "T*": "pattern", "T1,T3": "", "5*": "", "Hill, North": "", "T9": ""} {
-		where := client.Condition{Name: "tariff", Values: []string{"T1", value}}
-		for _, err := range errorsWhere(t, c, where) {
-			if word == "" {
-				must(t, err)
-				continue
+	onVirtualTime(t, func(t *testing.T) {
+		f, c := start(t, 5)
+		f.put("1", "1", "kw", 0, 1)
+		w := &town{t: t, db: c}
+		for meter, value := range map[string]string{"1": "T1", "2": "T2", "3": "T1,T3", "4": "5*"} {
+			w.rows = append(w.rows, attribute.Row{Meter: meter, Values: []string{value}})
+		}
+		w.loadRows()
+		for value, word := range map[string]string{"T1,T2": "list", "T9, T2": "list", "T*": "pattern", "T1,T3": "", "5*": "", "Hill, North": "", "T9": ""} {
+			where := client.Condition{Name: "tariff", Values: []string{"T1", value}}
+			for _, err := range errorsWhere(t, c, where) {
+				if word == "" {
+					must(t, err)
+					continue
+				}
+				wantError(t, err, client.ErrInvalid)
+				wantMention(t, err.Error(), word)
 			}
-			wantError(t, err, client.ErrInvalid)
-			wantMention(t, err.Error(), word)
+			for _, err := range c.SelectAttributes(t.Context(), attribute.Selection{Where: attribute.Where{where}, From: keys.MinTime, To: keys.MaxTime}) {
+				must(t, err) // SQL compares text
+			}
 		}
-		for _, err := range c.SelectAttributes(t.Context(), attribute.Selection{Where: attribute.Where{where}, From: keys.MinTime, To: keys.MaxTime}) {
-			must(t, err) // SQL compares text
-		}
-	}
+	})
 }
 
 func TestAWrongTokenIsDeniedWhereRecordsAreRead(t *testing.T) {
@@ -54,7 +56,7 @@ func TestAWrongTokenIsDeniedWhereRecordsAreRead(t *testing.T) {
 	must(t, auth.Create(dir))
 	security, _, err := auth.ForNode(dir)
 	must(t, err)
-	f := newFake(t, 5, security)
+	f := newFakeOnSockets(t, 5, security)
 	for _, config := range []client.Config{{Credentials: filepath.Join(dir, "write")}, {Credentials: filepath.Join(dir, "read"), Token: "wrong"}} {
 		c := f.client(t, config)
 		_, exchanges := c.Exchanges(t.Context(), client.Query{All: true})

@@ -36,19 +36,23 @@ func writeInSlowSteps(ctx context.Context, t *testing.T, timeout time.Duration) 
 
 func TestAWritesTimeoutCountsFromItsLastProgress(t *testing.T) {
 	t.Parallel()
-	const timeout = 3 * time.Second
-	began := time.Now()
-	if err := writeInSlowSteps(t.Context(), t, timeout); err != nil || time.Since(began) < timeout {
-		t.Errorf("after %v: %v", time.Since(began), err)
-	}
+	onVirtualTime(t, func(t *testing.T) {
+		const timeout = 3 * time.Second
+		began := time.Now()
+		if err := writeInSlowSteps(t.Context(), t, timeout); err != nil || time.Since(began) < timeout {
+			t.Errorf("after %v: %v", time.Since(began), err)
+		}
+	})
 }
 
 func TestProgressPutsOffNoDeadlineOfAContext(t *testing.T) {
 	t.Parallel()
-	const timeout = 3 * time.Second
-	ctx, cancel := context.WithTimeout(t.Context(), timeout)
-	defer cancel()
-	if err := writeInSlowSteps(ctx, t, timeout); !errors.Is(err, context.DeadlineExceeded) {
-		t.Error(err)
-	}
+	onVirtualTime(t, func(t *testing.T) {
+		const timeout = 3 * time.Second
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		if err := writeInSlowSteps(ctx, t, timeout); !errors.Is(err, context.DeadlineExceeded) {
+			t.Error(err)
+		}
+	})
 }

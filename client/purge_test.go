@@ -19,7 +19,7 @@ func TestPurgeListsAReplacedNodeWhoseAddressAStrangerHas(t *testing.T) {
 	must(t, auth.Create(dir))
 	security, _, err := auth.ForNode(dir)
 	must(t, err)
-	stranger := newFake(t, 5, security)
+	stranger := newFakeOnSockets(t, 5, security)
 	f, c := start(t, 5)
 	f.on(protocol.MethodPurge, func(call) ([][]byte, error) {
 		return answer(&protocol.PurgeReply{
@@ -35,37 +35,41 @@ func TestPurgeListsAReplacedNodeWhoseAddressAStrangerHas(t *testing.T) {
 }
 
 func TestAWaitForAPurgeThatEndsWhileAskingSaysWhatWasLeft(t *testing.T) {
-	f, c := start(t, 5)
-	f.on(protocol.MethodPurge, func(call) ([][]byte, error) {
-		return answer(&protocol.PurgeReply{Custody: []protocol.Custody{{Span: keys.Everything, Deleted: 9}}})
-	})
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	err := c.AwaitPurge(ctx, func([]client.Unpurged) {
+	onVirtualTime(t, func(t *testing.T) {
+		f, c := start(t, 5)
 		f.on(protocol.MethodPurge, func(call) ([][]byte, error) {
-			cancel()
-			return nil, errStall
+			return answer(&protocol.PurgeReply{Custody: []protocol.Custody{{Span: keys.Everything, Deleted: 9}}})
 		})
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		err := c.AwaitPurge(ctx, func([]client.Unpurged) {
+			f.on(protocol.MethodPurge, func(call) ([][]byte, error) {
+				cancel()
+				return nil, errStall
+			})
+		})
+		wantError(t, err, context.Canceled)
+		wantMention(t, err.Error(), "may still hold deleted points")
 	})
-	wantError(t, err, context.Canceled)
-	wantMention(t, err.Error(), "may still hold deleted points")
 }
 
 // Each round brings a later delete, with remnants of its own. The first delete leaves the log in round 3, and its files in round 5.
 func TestAWaitForAPurgeEndsWithTheDeletesThatCameBeforeIt(t *testing.T) {
-	const nodes = 5
-	f, c := start(t, nodes)
-	var calls atomic.Uint64
-	f.on(protocol.MethodPurge, func(call) ([][]byte, error) {
-		n := (calls.Add(1) + nodes - 1) / nodes
-		return answer(&protocol.PurgeReply{
-			Custody:   []protocol.Custody{{Span: keys.Everything, Deleted: 10 + n, Clean: 8 + n}},
-			Leftovers: protocol.Leftovers{LogStart: int64(n), LogThrough: int64(n + 1), FirstTainted: n, LastFile: n + 1},
+	onVirtualTime(t, func(t *testing.T) {
+		const nodes = 5
+		f, c := start(t, nodes)
+		var calls atomic.Uint64
+		f.on(protocol.MethodPurge, func(call) ([][]byte, error) {
+			n := (calls.Add(1) + nodes - 1) / nodes
+			return answer(&protocol.PurgeReply{
+				Custody:   []protocol.Custody{{Span: keys.Everything, Deleted: 10 + n, Clean: 8 + n}},
+				Leftovers: protocol.Leftovers{LogStart: int64(n), LogThrough: int64(n + 1), FirstTainted: n, LastFile: n + 1},
+			})
 		})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if must(t, c.AwaitPurge(ctx, nil)); calls.Load() != 5*nodes {
+			t.Errorf("it ended after %d calls", calls.Load())
+		}
 	})
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	if must(t, c.AwaitPurge(ctx, nil)); calls.Load() != 5*nodes {
-		t.Errorf("it ended after %d calls", calls.Load())
-	}
 }

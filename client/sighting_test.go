@@ -33,33 +33,35 @@ func growthAround(t *testing.T, of client.Query, crowd int, filed string, change
 	t.Helper()
 	for turn, more := 0, true; more && symptom == nil; turn++ {
 		t.Run(fmt.Sprint(turn), func(t *testing.T) {
-			f, c := start(t, 5)
-			f.Shape(f.BlockPoints, 1<<16)
-			f.file(filed)
-			for meter := range crowd {
-				f.put("5", fmt.Sprint(1+meter), "kwh", 1, 1)
-				if meter < 100 {
-					f.put("6", fmt.Sprint(1+meter), "kwh", 2, 1)
-				}
-			}
-			growth := func() map[string]float64 {
-				return sums(t, c, client.SummaryQuery{Query: of, Increase: true, ByFeeder: turn%2 == 0 || !of.Partial})
-			}
-			before, scans := growth(), 0
-			stop := f.beforeScans(func(scan *protocol.ScanRequest) {
-				if span := scan.Selection.Span; span.Overlaps(keys.Meter("", "0")) || span.Overlaps(keys.Meter("1", "0")) || span.Overlaps(keys.Meter("9", "0")) ||
-					scan.Digest != nil && scan.Digest.Kind == digest.Entries {
-					if scans++; scans == turn+1 {
-						change(f)
+			onVirtualTime(t, func(t *testing.T) {
+				f, c := start(t, 5)
+				f.Shape(f.BlockPoints, 1<<16)
+				f.file(filed)
+				for meter := range crowd {
+					f.put("5", fmt.Sprint(1+meter), "kwh", 1, 1)
+					if meter < 100 {
+						f.put("6", fmt.Sprint(1+meter), "kwh", 2, 1)
 					}
 				}
+				growth := func() map[string]float64 {
+					return sums(t, c, client.SummaryQuery{Query: of, Increase: true, ByFeeder: turn%2 == 0 || !of.Partial})
+				}
+				before, scans := growth(), 0
+				stop := f.beforeScans(func(scan *protocol.ScanRequest) {
+					if span := scan.Selection.Span; span.Overlaps(keys.Meter("", "0")) || span.Overlaps(keys.Meter("1", "0")) || span.Overlaps(keys.Meter("9", "0")) ||
+						scan.Digest != nil && scan.Digest.Kind == digest.Entries {
+						if scans++; scans == turn+1 {
+							change(f)
+						}
+					}
+				})
+				during := growth()
+				stop()
+				more = scans > turn
+				if after := growth(); sumOf(during) > max(sumOf(after), 10) || !likeEither(during, before, after) {
+					symptom = fmt.Errorf("with the change before scan %d, the growth is %v, then %v, then %v", turn, before, during, after)
+				}
 			})
-			during := growth()
-			stop()
-			more = scans > turn
-			if after := growth(); sumOf(during) > max(sumOf(after), 10) || !likeEither(during, before, after) {
-				symptom = fmt.Errorf("with the change before scan %d, the growth is %v, then %v, then %v", turn, before, during, after)
-			}
 		})
 	}
 	return symptom
@@ -116,48 +118,52 @@ func TestReadingsThatComeDuringAnIncreaseLeaveEachStepUnderOneFeeder(t *testing.
 
 // The feeder's new step would take in what the empty feeder has just been given.
 func TestAMeterThatGetsItsFeederBackDuringAnIncreaseHasTheGrowthOnce(t *testing.T) {
-	const meters = 100 // so that the first has been read before feeder 9 is begun
-	for turn, more := 1, true; more; turn++ {
-		f, c := start(t, 5)
-		for meter := range meters {
-			for at := -5; at < 10; at++ {
-				f.put(map[bool]string{true: "9"}[at <= 0], fmt.Sprint(meter), "kwh", at, float64(1000+at))
-			}
-		}
-		before, scans := sums(t, c, growthByFeeder), 0
-		stop := f.beforeScans(func(scan *protocol.ScanRequest) {
-			if scan.Selection.Span.Overlaps(keys.Meter("9", "0")) {
-				if scans++; scans == turn {
-					f.put("9", "0", "kwh", 10, 1010)
+	onVirtualTime(t, func(t *testing.T) {
+		const meters = 100 // so that the first has been read before feeder 9 is begun
+		for turn, more := 1, true; more; turn++ {
+			f, c := start(t, 5)
+			for meter := range meters {
+				for at := -5; at < 10; at++ {
+					f.put(map[bool]string{true: "9"}[at <= 0], fmt.Sprint(meter), "kwh", at, float64(1000+at))
 				}
 			}
-		})
-		during := sums(t, c, growthByFeeder)
-		stop()
-		more = scans >= turn
-		if after := sums(t, c, growthByFeeder); sumOf(during) > sumOf(after) || !likeEither(during, before, after) {
-			t.Errorf("with the reading before scan %d, the growth is %v, then %v, then %v", turn, before, during, after)
+			before, scans := sums(t, c, growthByFeeder), 0
+			stop := f.beforeScans(func(scan *protocol.ScanRequest) {
+				if scan.Selection.Span.Overlaps(keys.Meter("9", "0")) {
+					if scans++; scans == turn {
+						f.put("9", "0", "kwh", 10, 1010)
+					}
+				}
+			})
+			during := sums(t, c, growthByFeeder)
+			stop()
+			more = scans >= turn
+			if after := sums(t, c, growthByFeeder); sumOf(during) > sumOf(after) || !likeEither(during, before, after) {
+				t.Errorf("with the reading before scan %d, the growth is %v, then %v, then %v", turn, before, during, after)
+			}
 		}
-	}
+	})
 }
 
 // The earlier feeder has been given the steps, and the later can no longer see its readings.
 func TestADeleteDuringAnIncreaseLeavesEachStepUnderOneFeeder(t *testing.T) {
-	f, c := start(t, 5)
-	f.file("99999911111111199")
-	reads := 0
-	f.beforeScans(func(scan *protocol.ScanRequest) {
-		if fetchesPoints(scan) && scan.Selection.Span.Covers(keys.Meter("1", "0")) {
-			if reads++; reads == 2 {
-				f.Remove(func(row routetest.Row) bool { return row.Feeder == "1" })
+	onVirtualTime(t, func(t *testing.T) {
+		f, c := start(t, 5)
+		f.file("99999911111111199")
+		reads := 0
+		f.beforeScans(func(scan *protocol.ScanRequest) {
+			if fetchesPoints(scan) && scan.Selection.Span.Covers(keys.Meter("1", "0")) {
+				if reads++; reads == 2 {
+					f.Remove(func(row routetest.Row) bool { return row.Feeder == "1" })
+				}
 			}
+		})
+		each, err := sumsOrError(t, c, growthByFeeder)
+		if must(t, overTen(each)); err != nil {
+			wantError(t, err, client.ErrUnavailable)
+			wantMention(t, err.Error(), "deleted during the query")
 		}
 	})
-	each, err := sumsOrError(t, c, growthByFeeder)
-	if must(t, overTen(each)); err != nil {
-		wantError(t, err, client.ErrUnavailable)
-		wantMention(t, err.Error(), "deleted during the query")
-	}
 }
 
 // growthWithLate asks for the growth by feeder, and files the late readings after meter 0's first feeder is read and before feeder 9 is listed.
@@ -186,14 +192,18 @@ func growthWithLate(t *testing.T, filed, late string) map[string]float64 {
 
 // A named feeder does not look at the empty one.
 func TestAFirstFeederThatComesDuringAnIncreaseTakesNoStepThatWasGiven(t *testing.T) {
-	must(t, overTen(growthWithLate(t, "      ---------", "999999         99")))
+	onVirtualTime(t, func(t *testing.T) {
+		must(t, overTen(growthWithLate(t, "      ---------", "999999         99")))
+	})
 }
 
 // Feeder 7's read could take feeder 9 in, though feeder 1's did not.
 func TestALateStayBeyondAThirdFeederHasEachStepOnce(t *testing.T) {
-	const late = "      999999999"
-	must(t, overTen(growthWithLate(t, "111111         11", late)))
-	must(t, overTen(growthWithLate(t, "771111         11", late)))
+	onVirtualTime(t, func(t *testing.T) {
+		const late = "      999999999"
+		must(t, overTen(growthWithLate(t, "111111         11", late)))
+		must(t, overTen(growthWithLate(t, "771111         11", late)))
+	})
 }
 
 func overTen(each map[string]float64) error {

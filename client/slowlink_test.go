@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"meterline/client"
@@ -28,17 +27,17 @@ func largePiece() (points []client.Point) {
 // A late answer to a probe rightly draws a second copy, and the model answers none while it stores the piece. On virtual time that takes none.
 func TestAPieceThatIsSlowToSendIsSentOnce(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) { must(t, sendASlowPiece(t, 0)) })
+	onVirtualTime(t, func(t *testing.T) { must(t, sendASlowPiece(t, 0)) })
 }
 
 func TestKnownBugAPieceIsSentAgainIfItsLinkHoldsUpProbesToo(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) { knownbug.Shows(t, sendASlowPiece(t, 400*time.Millisecond)) })
+	onVirtualTime(t, func(t *testing.T) { knownbug.Shows(t, sendASlowPiece(t, 400*time.Millisecond)) })
 }
 
 // sendASlowPiece fails unless it is sent once. Meanwhile each probe is held up.
 func sendASlowPiece(t *testing.T, probeDelay time.Duration) error {
-	f, c := startOnVirtualTime(t, 5)
+	f, c := start(t, 5)
 	f.put("14", "1", "kw", 0, 1)
 	var copies atomic.Int64
 	f.handle(func(c call) ([][]byte, error) {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 
 	"meterline/client"
 	"meterline/internal/caller/route/routetest"
@@ -19,8 +18,8 @@ func TestAPartialIncreaseEndsWheneverItsMetersOldFeederStops(t *testing.T) {
 	old := keys.Feeders("1", "1")
 	for _, per := range []plan.Per{plan.PerFeeder, plan.PerMeter} {
 		for answered, stopped := int32(0), true; stopped; answered++ {
-			synctest.Test(t, func(t *testing.T) {
-				f, c := startUniqueOnVirtualTime(t)
+			onVirtualTime(t, func(t *testing.T) {
+				f, c := startUnique(t)
 				f.Shape(4096, 1<<20)
 				for meter := range 3 {
 					f.loadStays(fmt.Sprint(meter), stay{"1", 0, 6, 0}, stay{"2", 7, 12, 0})

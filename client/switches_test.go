@@ -185,110 +185,118 @@ func TestAFeedersManySwitchersHaveTheFiguresOfEachAlone(t *testing.T) {
 
 // They report every minute for four days, and then for five minutes on the next feeder.
 func TestSwitchedMetersShareAFewShortScans(t *testing.T) {
-	const count, readings = 100, 4*24*60 + 5
-	for _, ids := range []client.IDs{client.IDsUndeclared, client.IDsUnique} {
-		f, c := startWithIDs(t, ids)
-		f.Shape(1000, 1<<20)
-		s := &district{fake: f}
-		times, values := make([]int64, readings), make([]float64, readings)
-		for i := range times {
-			times[i], values[i] = minute(i).UnixNano(), float64(1000+8*i+i*i%7)
-		}
-		var meters []string
-		for meter := range count {
-			meters = append(meters, fmt.Sprint(meter))
-			f.Load(keys.Series{Feeder: "1", Meter: meters[meter], Channel: "c"}, times[:readings-5], values[:readings-5])
-			f.Load(keys.Series{Feeder: "2", Meter: meters[meter], Channel: "c"}, times[readings-5:], values[readings-5:])
-		}
-		var query atomic.Int64
-		scans, bytes := f.watchStays(new(atomic.Bool), &query)
-		for name, p := range increasePlans {
-			if len(p.Select.Meters) > 0 {
-				p.Select.Meters = meters
+	onVirtualTime(t, func(t *testing.T) {
+		const count, readings = 100, 4*24*60 + 5
+		for _, ids := range []client.IDs{client.IDsUndeclared, client.IDsUnique} {
+			f, c := startWithIDs(t, ids)
+			f.Shape(1000, 1<<20)
+			s := &district{fake: f}
+			times, values := make([]int64, readings), make([]float64, readings)
+			for i := range times {
+				times[i], values[i] = minute(i).UnixNano(), float64(1000+8*i+i*i%7)
 			}
-			p.Source, p.Bucket.Every = plan.Increases, time.Minute
-			query.Add(1)
-			scans.Store(0)
-			bytes.Store(0)
-			used := 0.0
-			for row, load := range s.bucketsOf(t, c, p, minute(readings-11), minute(readings-1)) {
-				if row.start == minute(readings-10).UnixNano() && load.Estimated == 0 {
-					used += load.Sum
+			var meters []string
+			for meter := range count {
+				meters = append(meters, fmt.Sprint(meter))
+				f.Load(keys.Series{Feeder: "1", Meter: meters[meter], Channel: "c"}, times[:readings-5], values[:readings-5])
+				f.Load(keys.Series{Feeder: "2", Meter: meters[meter], Channel: "c"}, times[readings-5:], values[readings-5:])
+			}
+			var query atomic.Int64
+			scans, bytes := f.watchStays(new(atomic.Bool), &query)
+			for name, p := range increasePlans {
+				if len(p.Select.Meters) > 0 {
+					p.Select.Meters = meters
+				}
+				p.Source, p.Bucket.Every = plan.Increases, time.Minute
+				query.Add(1)
+				scans.Store(0)
+				bytes.Store(0)
+				used := 0.0
+				for row, load := range s.bucketsOf(t, c, p, minute(readings-11), minute(readings-1)) {
+					if row.start == minute(readings-10).UnixNano() && load.Estimated == 0 {
+						used += load.Sum
+					}
+				}
+				if want := count * (values[readings-9] - values[readings-10]); used != want || scans.Load() > 40 || bytes.Load() > count*3000 {
+					t.Errorf("%s with ids %v: %v of %v in %d scans of %d bytes", name, ids, used, want, scans.Load(), bytes.Load())
 				}
 			}
-			if want := count * (values[readings-9] - values[readings-10]); used != want || scans.Load() > 40 || bytes.Load() > count*3000 {
-				t.Errorf("%s with ids %v: %v of %v in %d scans of %d bytes", name, ids, used, want, scans.Load(), bytes.Load())
-			}
 		}
-	}
+	})
 }
 
 // A reading leaves for a feeder that the list's look-up lacked.
 func TestAListFollowsAMeterThatIsRefiledBeforeItsSharedScan(t *testing.T) {
-	f, c := start(t, 5)
-	var meters []string
-	for meter := range 20 {
-		meters = append(meters, fmt.Sprint(meter))
-		f.put("1", meters[meter], "kw", 1, 5)
-	}
-	var moved atomic.Bool
-	f.beforeScans(func(scan *protocol.ScanRequest) {
-		if digest.KindOf(scan.Digest) == digest.Summaries && !moved.Swap(true) {
-			f.put("2", "7", "kw", 1, 5)
-			f.Delete(keys.Meter("1", "7"))
+	onVirtualTime(t, func(t *testing.T) {
+		f, c := start(t, 5)
+		var meters []string
+		for meter := range 20 {
+			meters = append(meters, fmt.Sprint(meter))
+			f.put("1", meters[meter], "kw", 1, 5)
+		}
+		var moved atomic.Bool
+		f.beforeScans(func(scan *protocol.ScanRequest) {
+			if digest.KindOf(scan.Digest) == digest.Summaries && !moved.Swap(true) {
+				f.put("2", "7", "kw", 1, 5)
+				f.Delete(keys.Meter("1", "7"))
+			}
+		})
+		rows := totalRows(t, c, client.SummaryQuery{Query: inHour(client.Query{Meters: meters}, 0, true), Every: time.Hour})
+		if len(rows) != len(meters) {
+			t.Errorf("got %+v", rows)
 		}
 	})
-	rows := totalRows(t, c, client.SummaryQuery{Query: inHour(client.Query{Meters: meters}, 0, true), Every: time.Hour})
-	if len(rows) != len(meters) {
-		t.Errorf("got %+v", rows)
-	}
 }
 
 // Meter 7 has had one feeder, and meter 8 two.
 func TestOnlyADeleteOfAMeterWithAnotherFeederHasAnIncreaseMadeAgain(t *testing.T) {
-	for meter, again := range map[string]bool{"7": false, "8": true} {
-		f, c := start(t, 5)
-		for minute := range 10 {
-			for _, own := range [][2]string{{"1", "6"}, {"1", "7"}, {"1", "8"}, {"2", "8"}} {
-				f.put(own[0], own[1], "c", minute, float64(100+minute))
+	onVirtualTime(t, func(t *testing.T) {
+		for meter, again := range map[string]bool{"7": false, "8": true} {
+			f, c := start(t, 5)
+			for minute := range 10 {
+				for _, own := range [][2]string{{"1", "6"}, {"1", "7"}, {"1", "8"}, {"2", "8"}} {
+					f.put(own[0], own[1], "c", minute, float64(100+minute))
+				}
+			}
+			var deleted atomic.Bool
+			f.beforeScans(func(scan *protocol.ScanRequest) {
+				if digest.KindOf(scan.Digest) == digest.Totals && !deleted.Swap(true) {
+					f.Delete(keys.Meter("1", meter))
+				}
+			})
+			p := increasePlans["each feeder"]
+			p.Source, p.Bucket.Every, p.Select.From, p.Select.To = plan.Increases, time.Hour, minute(0).UnixNano(), minute(60).UnixNano()
+			answer := c.Run(t.Context(), &p)
+			for answer.Next() {
+			}
+			if must(t, answer.Err()); !deleted.Load() || answer.Explain().Pins > 0 != again {
+				t.Errorf("beside a delete of meter %s: %v", meter, answer.Explain())
 			}
 		}
-		var deleted atomic.Bool
-		f.beforeScans(func(scan *protocol.ScanRequest) {
-			if digest.KindOf(scan.Digest) == digest.Totals && !deleted.Swap(true) {
-				f.Delete(keys.Meter("1", meter))
-			}
-		})
-		p := increasePlans["each feeder"]
-		p.Source, p.Bucket.Every, p.Select.From, p.Select.To = plan.Increases, time.Hour, minute(0).UnixNano(), minute(60).UnixNano()
-		answer := c.Run(t.Context(), &p)
-		for answer.Next() {
-		}
-		if must(t, answer.Err()); !deleted.Load() || answer.Explain().Pins > 0 != again {
-			t.Errorf("beside a delete of meter %s: %v", meter, answer.Explain())
-		}
-	}
+	})
 }
 
 func TestALongAnswerByMeterIsSearchedOnce(t *testing.T) {
-	f, c := start(t, 5)
-	for meter := range 30 {
-		f.loadStays(fmt.Sprint(meter), stay{fmt.Sprint(meter % 3), 0, 40, 0})
-	}
-	var unpinned, pinned atomic.Int64
-	f.beforeScans(func(scan *protocol.ScanRequest) {
-		if kind := digest.KindOf(scan.Digest); kind == digest.Ends && scan.Pins.IsZero() {
-			unpinned.Add(1)
-		} else if kind == digest.Ends {
-			pinned.Add(1)
+	onVirtualTime(t, func(t *testing.T) {
+		f, c := start(t, 5)
+		for meter := range 30 {
+			f.loadStays(fmt.Sprint(meter), stay{fmt.Sprint(meter % 3), 0, 40, 0})
+		}
+		var unpinned, pinned atomic.Int64
+		f.beforeScans(func(scan *protocol.ScanRequest) {
+			if kind := digest.KindOf(scan.Digest); kind == digest.Ends && scan.Pins.IsZero() {
+				unpinned.Add(1)
+			} else if kind == digest.Ends {
+				pinned.Add(1)
+			}
+		})
+		s, p := &district{fake: f}, plan.Plan{Source: plan.Increases, Per: plan.PerMeter, Select: plan.Select{All: true}, Bucket: plan.Bucket{Every: time.Hour}}
+		if rows := s.bucketsOf(t, c, p, dayNumber(5), dayNumber(35)); len(rows) != 30*720 || unpinned.Load() > 0 {
+			t.Errorf("a month has %d rows, after %d scans for a search with no pins", len(rows), unpinned.Load())
+		}
+		pinned.Store(0)
+		if rows := s.bucketsOf(t, c, p, dayNumber(5), dayNumber(6)); len(rows) != 30*24 || pinned.Load() > 0 {
+			t.Errorf("a day has %d rows, after %d scans for a search with pins", len(rows), pinned.Load())
 		}
 	})
-	s, p := &district{fake: f}, plan.Plan{Source: plan.Increases, Per: plan.PerMeter, Select: plan.Select{All: true}, Bucket: plan.Bucket{Every: time.Hour}}
-	if rows := s.bucketsOf(t, c, p, dayNumber(5), dayNumber(35)); len(rows) != 30*720 || unpinned.Load() > 0 {
-		t.Errorf("a month has %d rows, after %d scans for a search with no pins", len(rows), unpinned.Load())
-	}
-	pinned.Store(0)
-	if rows := s.bucketsOf(t, c, p, dayNumber(5), dayNumber(6)); len(rows) != 30*24 || pinned.Load() > 0 {
-		t.Errorf("a day has %d rows, after %d scans for a search with pins", len(rows), pinned.Load())
-	}
 }

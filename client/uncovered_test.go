@@ -33,14 +33,16 @@ func (f *fake) lose(lost keys.Spans) {
 }
 
 func TestALostRangeInsideASeriesVouchesForNoRetention(t *testing.T) {
-	points, series := keys.Space(keys.SpacePoints), keys.AppendSeries(nil, "7", "1", "kw")
-	first, second := keys.Key{Series: string(series), Time: 100}, keys.Key{Series: string(series), Time: 200}
-	lost := keys.Spans{{Start: points.Start, End: first}, {Start: first, End: second}, {Start: second, End: points.End}}
-	for _, spared := range []int{0, 1} {
-		f, c := start(t, 5)
-		f.lose(lost[spared:])
-		if whole, err := c.SomeRangeIsWhole(t); err != nil || whole != (spared > 0) {
-			t.Errorf("with %d ranges spared: %v, %v", spared, whole, err)
+	onVirtualTime(t, func(t *testing.T) {
+		points, series := keys.Space(keys.SpacePoints), keys.AppendSeries(nil, "7", "1", "kw")
+		first, second := keys.Key{Series: string(series), Time: 100}, keys.Key{Series: string(series), Time: 200}
+		lost := keys.Spans{{Start: points.Start, End: first}, {Start: first, End: second}, {Start: second, End: points.End}}
+		for _, spared := range []int{0, 1} {
+			f, c := start(t, 5)
+			f.lose(lost[spared:])
+			if whole, err := c.SomeRangeIsWhole(t); err != nil || whole != (spared > 0) {
+				t.Errorf("with %d ranges spared: %v, %v", spared, whole, err)
+			}
 		}
-	}
+	})
 }

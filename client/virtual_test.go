@@ -4,7 +4,9 @@ import (
 	"context"
 	"net"
 	"slices"
+	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"meterline/client"
@@ -41,33 +43,44 @@ func (l *pipeListener) dial() (net.Conn, error) {
 	case l.conns <- far:
 		return near, nil
 	case <-l.closed.Done():
-		return nil, net.ErrClosed
+		return nil, syscall.ECONNREFUSED
 	}
 }
 
 var testsBegan = time.Now()
 
-// startOnVirtualTime is start, for use inside synctest.Test.
-func startOnVirtualTime(t *testing.T, nodes int) (*fake, *client.Client) {
-	return startOnVirtualTimeWith(t, nodes, client.Config{})
+// onVirtualTime is for every test that has a fake. The model answers under one lock, and the client repeats
+// a call that is slow and then gives up, so on the real clock a busy machine would change what a test sees.
+func onVirtualTime(t *testing.T, test func(*testing.T)) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(testsBegan)) // since the transport counts from the start of the process
+		test(t)
+	})
 }
 
-func startOnVirtualTimeWith(t *testing.T, nodes int, config client.Config) (*fake, *client.Client) {
-	time.Sleep(time.Until(testsBegan)) // since the transport counts from the start of the process
+// callTime is what a call takes on pipes, so that an answer is later than its question.
+const callTime = 100 * time.Microsecond
+
+// newFake serves on pipes, for use inside onVirtualTime.
+func newFake(t *testing.T, nodes int, security transport.Security) *fake {
 	var listeners []net.Listener
 	for node := range nodes {
 		l := &pipeListener{addr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 1 + node}, conns: make(chan net.Conn)}
 		l.closed, l.close = context.WithCancel(t.Context())
 		listeners = append(listeners, l)
 	}
-	f := newFakeOn(t, listeners, plain)
-	config.Addrs = f.addrs[:2]
-	c, err := client.NewSecured(config, transport.Security{
-		Connect: func(_ context.Context, _, addr string) (net.Conn, error) {
-			return listeners[slices.Index(f.addrs, addr)].(*pipeListener).dial()
-		},
-	})
-	must(t, err)
-	t.Cleanup(c.Close)
-	return f, c
+	f := newFakeOn(t, listeners, security, callTime)
+	f.newClient = func(config client.Config) (*client.Client, error) {
+		return client.NewSecured(config, transport.Security{
+			Connect: func(_ context.Context, _, addr string) (net.Conn, error) {
+				node := slices.Index(f.addrs, addr)
+				if node < 0 {
+					return nil, syscall.ECONNREFUSED
+				}
+				return listeners[node].(*pipeListener).dial()
+			},
+		})
+	}
+	return f
 }

@@ -176,8 +176,10 @@ func eachDistrict(t *testing.T, past []time.Duration, test func(*testing.T, *dis
 	for seed := range *windowSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			s, c := newDistrict(t, seed, past[seed/5%uint64(len(past))])
-			test(t, s, c)
+			onVirtualTime(t, func(t *testing.T) {
+				s, c := newDistrict(t, seed, past[seed/5%uint64(len(past))])
+				test(t, s, c)
+			})
 		})
 	}
 }
@@ -217,20 +219,22 @@ func TestEachShortWindowHasTheIncreasesOfALongOneForIdleAndWanderingMeters(t *te
 }
 
 func TestAMonthlyRegistersMonthIsTheSameInEveryWindow(t *testing.T) {
-	s, c := newDistrict(t, 0, 500*oneDay)
-	for month := range 6 {
-		s.add("1", "7", s.begins.Add(time.Duration(30*month+23)*oneDay), float64(1000+300*month))
-	}
-	for name, p := range increasePlans {
-		p.Source, p.Bucket.Every = plan.Increases, oneDay
-		used := 0.0
-		for _, day := range s.bucketsOf(t, c, p, s.begins.Add(59*oneDay), s.begins.Add(90*oneDay)) {
-			used += day.Sum
+	onVirtualTime(t, func(t *testing.T) {
+		s, c := newDistrict(t, 0, 500*oneDay)
+		for month := range 6 {
+			s.add("1", "7", s.begins.Add(time.Duration(30*month+23)*oneDay), float64(1000+300*month))
 		}
-		if math.Abs(used-310) > 1e-6 {
-			t.Errorf("%s: 31 days have %v", name, used)
+		for name, p := range increasePlans {
+			p.Source, p.Bucket.Every = plan.Increases, oneDay
+			used := 0.0
+			for _, day := range s.bucketsOf(t, c, p, s.begins.Add(59*oneDay), s.begins.Add(90*oneDay)) {
+				used += day.Sum
+			}
+			if math.Abs(used-310) > 1e-6 {
+				t.Errorf("%s: 31 days have %v", name, used)
+			}
 		}
-	}
+	})
 }
 
 // differsOnDay returns the symptom if a day of each meter's increase is not as it is in a long window.
@@ -248,133 +252,151 @@ func (s *district) differsOnDay(t *testing.T, c *client.Client, day time.Duratio
 
 // A daily register uses twenty times as much on every tenth day.
 func TestASteepRiseHasTheSamePrecedentsInEveryWindow(t *testing.T) {
-	s, c := newDistrict(t, 0, 500*oneDay)
-	for day := range 60 {
-		s.add("1", "7", s.begins.Add(time.Duration(day)*oneDay), float64(5000+day+19*(day/10)))
-	}
-	must(t, s.differsOnDay(t, c, 25))
-	must(t, s.differsOnDay(t, c, 29))
+	onVirtualTime(t, func(t *testing.T) {
+		s, c := newDistrict(t, 0, 500*oneDay)
+		for day := range 60 {
+			s.add("1", "7", s.begins.Add(time.Duration(day)*oneDay), float64(5000+day+19*(day/10)))
+		}
+		must(t, s.differsOnDay(t, c, 25))
+		must(t, s.differsOnDay(t, c, 29))
+	})
 }
 
 // It is dark for a month, and then reports for three days on another feeder before it comes back.
 func TestABriefStayLeavesItsOldFeederTheSameRowsInEveryWindow(t *testing.T) {
-	s, c := newDistrict(t, 0, 500*oneDay)
-	for hour := range 50 * 24 {
-		if day := hour / 24; day < 10 || day >= 40 {
-			s.add(map[bool]string{false: "1", true: "2"}[40 <= day && day < 43], "7", s.begins.Add(time.Duration(hour)*time.Hour), float64(5000+hour))
+	onVirtualTime(t, func(t *testing.T) {
+		s, c := newDistrict(t, 0, 500*oneDay)
+		for hour := range 50 * 24 {
+			if day := hour / 24; day < 10 || day >= 40 {
+				s.add(map[bool]string{false: "1", true: "2"}[40 <= day && day < 43], "7", s.begins.Add(time.Duration(hour)*time.Hour), float64(5000+hour))
+			}
 		}
-	}
-	must(t, s.differsOnDay(t, c, 30))
-	must(t, s.differsOnDay(t, c, 41))
+		must(t, s.differsOnDay(t, c, 30))
+		must(t, s.differsOnDay(t, c, 41))
+	})
 }
 
 func TestAnExchangeCountsInAStepThatReachesFarOutsideTheWindow(t *testing.T) {
-	f := newRandomFleet(t, 1)
-	f.fileSwapped("3", 0, 30)
-	f.fileSwapped("3", 400, 430)
-	f.declareSwap("3", swap.Final)
-	for i, q := range swapHours("3") {
-		q.From, q.To = q.From.Add(7*oneDay), q.To.Add(7*oneDay)
-		if rows := totalRows(t, f.client, q); len(rows) != 1 || math.Abs(rows[0].Sum-12*(1430-swap.Initial)/(400-36.5)) > 1e-6 {
-			t.Errorf("query %d gives %+v", i, rows)
+	onVirtualTime(t, func(t *testing.T) {
+		f := newRandomFleet(t, 1)
+		f.fileSwapped("3", 0, 30)
+		f.fileSwapped("3", 400, 430)
+		f.declareSwap("3", swap.Final)
+		for i, q := range swapHours("3") {
+			q.From, q.To = q.From.Add(7*oneDay), q.To.Add(7*oneDay)
+			if rows := totalRows(t, f.client, q); len(rows) != 1 || math.Abs(rows[0].Sum-12*(1430-swap.Initial)/(400-36.5)) > 1e-6 {
+				t.Errorf("query %d gives %+v", i, rows)
+			}
 		}
-	}
+	})
 }
 
 // The register may have been dark from day 10 to day 50, and is asked for in between.
 func TestAnIncreaseIsNotWholeWhileAnEndOfAStepIsRestored(t *testing.T) {
-	early, late := stay{"1", 0, 10, 0}, stay{"1", 50, 60, 0}
-	for name, c := range map[string]struct {
-		stored, held stay
-		whole        bool
-	}{
-		"the reading before":           {late, early, false},
-		"the reading after":            {early, late, false},
-		"one just after its end":       {stay{"1", 33, 40, 0}, early, false},
-		"one just before it":           {stay{"1", 20, 27, 0}, late, false},
-		"a first one in it":            {stay{"1", 31, 40, 0}, early, false},
-		"a first one in its first day": {stay{"1", 29, 40, 0}, early, true},
-		"only earlier ones":            {stay{"1", 20, 40, 0}, early, true},
-		"another feeder's before":      {late, stay{"9", 0, 10, 0}, true},
-	} {
-		f, cl := start(t, 5)
-		f.loadStays("7", c.stored)
-		f.restoring(keys.Selection{Span: keys.Feeders(c.held.feeder, c.held.feeder), From: dayNumber(c.held.from).UnixNano(), To: dayNumber(c.held.to + 1).UnixNano()})
-		for query, p := range increasePlans {
-			for _, p.Select.Partial = range []bool{false, true} {
-				answer := cl.Run(t.Context(), overDays(p, plan.Increases, 29, 32))
-				for answer.Next() {
-				}
-				_, partial := errors.AsType[*client.PartialError](answer.Err())
-				if err := answer.Err(); (err == nil) != c.whole || !c.whole && partial != p.Select.Partial {
-					t.Errorf("%s, asked of %s with Partial %v: %v", name, query, p.Select.Partial, err)
+	onVirtualTime(t, func(t *testing.T) {
+		early, late := stay{"1", 0, 10, 0}, stay{"1", 50, 60, 0}
+		for name, c := range map[string]struct {
+			stored, held stay
+			whole        bool
+		}{
+			"the reading before":           {late, early, false},
+			"the reading after":            {early, late, false},
+			"one just after its end":       {stay{"1", 33, 40, 0}, early, false},
+			"one just before it":           {stay{"1", 20, 27, 0}, late, false},
+			"a first one in it":            {stay{"1", 31, 40, 0}, early, false},
+			"a first one in its first day": {stay{"1", 29, 40, 0}, early, true},
+			"only earlier ones":            {stay{"1", 20, 40, 0}, early, true},
+			"another feeder's before":      {late, stay{"9", 0, 10, 0}, true},
+		} {
+			f, cl := start(t, 5)
+			f.loadStays("7", c.stored)
+			f.restoring(keys.Selection{Span: keys.Feeders(c.held.feeder, c.held.feeder), From: dayNumber(c.held.from).UnixNano(), To: dayNumber(c.held.to + 1).UnixNano()})
+			for query, p := range increasePlans {
+				for _, p.Select.Partial = range []bool{false, true} {
+					answer := cl.Run(t.Context(), overDays(p, plan.Increases, 29, 32))
+					for answer.Next() {
+					}
+					_, partial := errors.AsType[*client.PartialError](answer.Err())
+					if err := answer.Err(); (err == nil) != c.whole || !c.whole && partial != p.Select.Partial {
+						t.Errorf("%s, asked of %s with Partial %v: %v", name, query, p.Select.Partial, err)
+					}
 				}
 			}
 		}
-	}
+	})
 }
 
 // A daily register is replaced, and the new one's first day is like two of long ago.
 func TestAFallIsBookedByTheSamePaceInEveryWindow(t *testing.T) {
-	s, c := newDistrict(t, 0, 500*oneDay)
-	for day := range 60 {
-		value := 5000 + day + 7*min(day, 3)
-		if day >= 40 {
-			value = day - 30
+	onVirtualTime(t, func(t *testing.T) {
+		s, c := newDistrict(t, 0, 500*oneDay)
+		for day := range 60 {
+			value := 5000 + day + 7*min(day, 3)
+			if day >= 40 {
+				value = day - 30
+			}
+			s.add("1", "7", s.begins.Add(time.Duration(day)*oneDay), float64(value))
 		}
-		s.add("1", "7", s.begins.Add(time.Duration(day)*oneDay), float64(value))
-	}
-	must(t, s.differsOnDay(t, c, 25))
-	must(t, s.differsOnDay(t, c, 39))
+		must(t, s.differsOnDay(t, c, 25))
+		must(t, s.differsOnDay(t, c, 39))
+	})
 }
 
 // An hourly register stands still, but for an hour and three minutes on every tenth day.
 func TestAnIdleRegistersBurstIsTheSameInEveryWindow(t *testing.T) {
-	s, c := newDistrict(t, 0, 500*oneDay)
-	for hour := range 60 * 24 {
-		s.add("1", "7", s.begins.Add(time.Duration(hour)*time.Hour), float64(5000+20*((hour+12)/240)+(hour+11)/240))
-	}
-	must(t, s.differsOnDay(t, c, 24))
-	must(t, s.differsOnDay(t, c, 29))
+	onVirtualTime(t, func(t *testing.T) {
+		s, c := newDistrict(t, 0, 500*oneDay)
+		for hour := range 60 * 24 {
+			s.add("1", "7", s.begins.Add(time.Duration(hour)*time.Hour), float64(5000+20*((hour+12)/240)+(hour+11)/240))
+		}
+		must(t, s.differsOnDay(t, c, 24))
+		must(t, s.differsOnDay(t, c, 29))
+	})
 }
 
 // The step across the silence is judged by the day before it, which the margin of a window 3.9 days into it lacks.
 func TestASilenceHasThePaceOfItsEndsInEveryWindow(t *testing.T) {
-	s, c := newDistrict(t, 0, 500*oneDay)
-	const dark, back = 10*24 + 6, 20 * 24
-	for hour, value := 0, 5000.0; hour < 30*24; hour++ {
-		if hour <= dark || hour >= back {
-			s.add("1", "7", s.begins.Add(time.Duration(hour)*time.Hour), value)
+	onVirtualTime(t, func(t *testing.T) {
+		s, c := newDistrict(t, 0, 500*oneDay)
+		const dark, back = 10*24 + 6, 20 * 24
+		for hour, value := 0, 5000.0; hour < 30*24; hour++ {
+			if hour <= dark || hour >= back {
+				s.add("1", "7", s.begins.Add(time.Duration(hour)*time.Hour), value)
+			}
+			if value += 0.001; hour < dark-10 || dark <= hour && hour < back {
+				value += 5
+			}
 		}
-		if value += 0.001; hour < dark-10 || dark <= hour && hour < back {
-			value += 5
+		for day := range time.Duration(12) {
+			must(t, s.differsOnDay(t, c, 9+day))
 		}
-	}
-	for day := range time.Duration(12) {
-		must(t, s.differsOnDay(t, c, 9+day))
-	}
+	})
 }
 
 func TestALongStepIsEstimatedWhileItsNeighboursAreRestored(t *testing.T) {
-	f, c := start(t, 5)
-	f.loadStays("7", stay{"1", 11, 11, 0}, stay{"1", 50, 60, 0})
-	f.restoring(keys.Selection{Span: keys.Feeders("1", "1"), From: dayNumber(0).UnixNano(), To: dayNumber(11).UnixNano()})
-	if rows := totalRows(t, c, daysOf("meter", 30, 31)); len(rows) != 1 || math.Abs(rows[0].Sum-24) > 1e-6 || rows[0].Estimated != 1 {
-		t.Errorf("got %+v", rows)
-	}
+	onVirtualTime(t, func(t *testing.T) {
+		f, c := start(t, 5)
+		f.loadStays("7", stay{"1", 11, 11, 0}, stay{"1", 50, 60, 0})
+		f.restoring(keys.Selection{Span: keys.Feeders("1", "1"), From: dayNumber(0).UnixNano(), To: dayNumber(11).UnixNano()})
+		if rows := totalRows(t, c, daysOf("meter", 30, 31)); len(rows) != 1 || math.Abs(rows[0].Sum-24) > 1e-6 || rows[0].Estimated != 1 {
+			t.Errorf("got %+v", rows)
+		}
+	})
 }
 
 // An hourly register uses thirty times as much at each noon. It moves on day 28, and is last read on day 29.
 func TestASteepRiseHasItsPrecedentsOnAnEarlierFeederInEveryWindow(t *testing.T) {
-	s, c := newDistrict(t, 1, 500*oneDay)
-	for hour := range 30 * 24 {
-		s.add(fmt.Sprint(1+hour/(28*24+18)), "7", s.begins.Add(time.Duration(hour)*time.Hour), float64(5000+hour+29*((hour+12)/24)))
-	}
-	p := plan.Plan{Source: plan.Increases, Select: plan.Select{Feeders: []plan.FeederSpan{{First: "2", Last: "2"}}}, Bucket: plan.Bucket{Every: oneDay}}
-	last := bucketOfGroup{start: s.begins.Add(29 * oneDay).UnixNano()}
-	for _, from := range []time.Duration{0, 29 * oneDay} {
-		if got := s.bucketsOf(t, c, p, s.begins.Add(from), s.begins.Add(30*oneDay))[last]; describe(got) != "52 (52 to 52) by 1, 0 estimated" {
-			t.Errorf("from %v on, the day has %s", from, describe(got))
+	onVirtualTime(t, func(t *testing.T) {
+		s, c := newDistrict(t, 1, 500*oneDay)
+		for hour := range 30 * 24 {
+			s.add(fmt.Sprint(1+hour/(28*24+18)), "7", s.begins.Add(time.Duration(hour)*time.Hour), float64(5000+hour+29*((hour+12)/24)))
 		}
-	}
+		p := plan.Plan{Source: plan.Increases, Select: plan.Select{Feeders: []plan.FeederSpan{{First: "2", Last: "2"}}}, Bucket: plan.Bucket{Every: oneDay}}
+		last := bucketOfGroup{start: s.begins.Add(29 * oneDay).UnixNano()}
+		for _, from := range []time.Duration{0, 29 * oneDay} {
+			if got := s.bucketsOf(t, c, p, s.begins.Add(from), s.begins.Add(30*oneDay))[last]; describe(got) != "52 (52 to 52) by 1, 0 estimated" {
+				t.Errorf("from %v on, the day has %s", from, describe(got))
+			}
+		}
+	})
 }
