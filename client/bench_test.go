@@ -213,8 +213,3 @@ func BenchmarkWrite(b *testing.B) {
 		})
 	}
 }
-
-func startOnSockets(b *testing.B, nodes int) (*fake, *client.Client) {
-	f := newFakeOnSockets(b, nodes, plain)
-	return f, f.client(b, client.Config{})
-}

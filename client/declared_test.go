@@ -267,7 +267,7 @@ func daysIncrease(ctx context.Context, t *testing.T, c *client.Client) (day clie
 
 func TestAnIncreaseUsesMoreExchangesThanFitACall(t *testing.T) {
 	t.Parallel()
-	onVirtualTime(t, func(t *testing.T) { // since the model can take seconds over each scan
+	onVirtualTime(t, func(t *testing.T) {
 		f, c := start(t, 5)
 		f.Shape(f.BlockPoints, 1<<16)
 		exchanges := make([]client.Exchange, 10_000)

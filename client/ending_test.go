@@ -130,7 +130,6 @@ func TestALongFilteredAnswerHasOnceAReadingThatGetsItsFeeder(t *testing.T) {
 }
 
 // beginLongGroups returns the sums of each minute of a day's "kw", of which the first have been given. Meter "bare" has no feeder.
-// It is on virtual time, since the model can take so long over each scan that the client repeats it, and then gives up.
 func beginLongGroups(t *testing.T) (*fake, *client.Answer) {
 	f, db := start(t, 5)
 	f.register("", "bare")

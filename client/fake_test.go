@@ -44,7 +44,7 @@ type handler func(call) ([][]byte, error)
 
 var plain transport.Security
 
-// newFakeOnSockets is for benchmarks and for TLS. Its tests must not depend on how fast it answers.
+// newFakeOnSockets is for benchmarks and for TLS. Its clients wait out a busy machine.
 func newFakeOnSockets(t testing.TB, nodes int, security transport.Security) *fake {
 	var listeners []net.Listener
 	for range nodes {
@@ -54,11 +54,16 @@ func newFakeOnSockets(t testing.TB, nodes int, security transport.Security) *fak
 		}
 		listeners = append(listeners, listener)
 	}
-	return newFakeOn(t, listeners, security, 0)
+	f := newFakeOn(t, listeners, security, 0)
+	f.newClient = func(config client.Config) (*client.Client, error) {
+		config.Patience, config.Timeout = 5*time.Minute, 5*time.Minute
+		return client.New(config)
+	}
+	return f
 }
 
 func newFakeOn(t testing.TB, listeners []net.Listener, security transport.Security, delay time.Duration) *fake {
-	f := &fake{newClient: client.New}
+	f := new(fake)
 	for _, listener := range listeners {
 		f.addrs = append(f.addrs, listener.Addr().String())
 	}
@@ -152,6 +157,11 @@ func (f *fake) client(t testing.TB, config client.Config) *client.Client {
 
 func start(t *testing.T, nodes int) (*fake, *client.Client) {
 	f := newFake(t, nodes, plain)
+	return f, f.client(t, client.Config{})
+}
+
+func startOnSockets(t testing.TB, nodes int) (*fake, *client.Client) {
+	f := newFakeOnSockets(t, nodes, plain)
 	return f, f.client(t, client.Config{})
 }
 

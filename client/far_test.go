@@ -88,7 +88,6 @@ func TestABucketsLoadIsTheSameInEveryWindow(t *testing.T) {
 		if seed >= *totalSeeds && !slices.Contains(onceFailed, seed) {
 			continue
 		}
-		// On virtual time, or a hold could lapse between two answers.
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { onVirtualTime(t, func(t *testing.T) { compareWindowsOfLoads(t, seed) }) })
 	}
 }

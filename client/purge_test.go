@@ -14,13 +14,14 @@ import (
 	"meterline/internal/wire/protocol"
 )
 
+//stage:deadlines
 func TestPurgeListsAReplacedNodeWhoseAddressAStrangerHas(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "credentials")
 	must(t, auth.Create(dir))
 	security, _, err := auth.ForNode(dir)
 	must(t, err)
 	stranger := newFakeOnSockets(t, 5, security)
-	f, c := start(t, 5)
+	f, c := startOnSockets(t, 5)
 	f.on(protocol.MethodPurge, func(call) ([][]byte, error) {
 		return answer(&protocol.PurgeReply{
 			Custody:  []protocol.Custody{{Span: keys.Everything}},

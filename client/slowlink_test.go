@@ -24,7 +24,6 @@ func largePiece() (points []client.Point) {
 	return points
 }
 
-// A late answer to a probe rightly draws a second copy, and the model answers none while it stores the piece. On virtual time that takes none.
 func TestAPieceThatIsSlowToSendIsSentOnce(t *testing.T) {
 	t.Parallel()
 	onVirtualTime(t, func(t *testing.T) { must(t, sendASlowPiece(t, 0)) })

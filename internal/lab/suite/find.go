@@ -27,14 +27,17 @@ type test struct {
 	deadlines bool
 }
 
+// watchesNoClock means that the test only takes longer when it is kept from the cores.
+func (t test) watchesNoClock() bool { return !t.deadlines && !t.sockets }
+
 // withSockets are the imports by which a package's tests are known to use sockets or nodes.
 var withSockets = []string{
 	"net", "net/http/httptest", "meterline/internal/lab/testport",
 	"meterline/internal/app/localcluster", "meterline/internal/lab/check/testbed",
 }
 
-// onPipes imports net only for its types and its pipes. Among the processes it would take every core from them.
-const onPipes = "meterline/internal/lab/sim"
+// onPipes run on virtual time, though they import net. Among the processes they would take every core from them.
+var onPipes = []string{"meterline/internal/lab/sim", "meterline/client"}
 
 // listed is a package, as `go list` describes it.
 type listed struct {
@@ -81,7 +84,7 @@ func (p listed) testsIn(path string) (tests []test, err error) {
 		return nil, err
 	}
 	imports := slices.Concat(p.Imports, p.TestImports, p.XTestImports)
-	sockets := p.ImportPath != onPipes && slices.ContainsFunc(imports, func(name string) bool { return slices.Contains(withSockets, name) })
+	sockets := !slices.Contains(onPipes, p.ImportPath) && slices.ContainsFunc(imports, func(name string) bool { return slices.Contains(withSockets, name) })
 	goroutines := startsGoroutines(file)
 	heeded := map[*ast.Comment]bool{}
 	for _, declaration := range file.Decls {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"strings"
 )
 
 type stage struct {
@@ -20,7 +21,7 @@ type stage struct {
 
 // Every test is in exactly one of the stages other than race, which repeats some.
 var stages = []stage{
-	{name: "deterministic", coresEach: 1, shared: true, takes: func(t test) bool { return !t.deadlines && !t.sockets }},
+	{name: "deterministic", coresEach: 1, shared: true, takes: test.watchesNoClock},
 	{name: "processes", coresEach: 8, takes: func(t test) bool { return !t.deadlines && t.sockets }},
 	{name: "race", coresEach: 2, shared: true, race: true, takes: isRaced},
 	{name: "deadlines", coresEach: 8, sparse: true, takes: func(t test) bool { return t.deadlines }},
@@ -33,13 +34,16 @@ var raced = []string{
 
 // isRaced leaves out the store's tests that have one goroutine, since it starts none itself. They took minutes, and cannot race.
 func isRaced(t test) bool {
-	return slices.Contains(raced, t.pkg) && !t.deadlines && (t.sockets || t.goroutines)
+	return slices.Contains(raced, t.pkg) && !t.deadlines && (t.goroutines || !strings.HasSuffix(t.pkg, "/store"))
 }
 
 func (s stage) atOnce() int { return max(1, runtime.GOMAXPROCS(0)/s.coresEach) }
 
-// mayOverlap reports whether the stage may start beside the last process of the one before, which leaves most of a large machine idle.
+// mayOverlap reports whether the stage may start beside the last processes of the one before, which leave much of a large machine idle.
 func (s stage) mayOverlap() bool { return !s.sparse && runtime.GOMAXPROCS(0) >= 24 }
+
+// tail is how many of the stage's processes may be left when the next begins.
+func (s stage) tail() int { return max(1, s.atOnce()/4) }
 
 // Each share costs a run of the linker.
 const leastShare, mostShares = 16, 12

@@ -92,11 +92,11 @@ func (o Options) runStages(chosen []stage, tests []test, out io.Writer) (reports
 	return reports
 }
 
-// run calls nearlyOver whenever a process ends and leaves one at most.
+// run calls nearlyOver whenever a process ends and leaves no more than the stage's tail.
 func (s stage) run(tests []test, count int, r *report, nearlyOver func()) {
-	names := map[string][]string{}
+	names, yields := map[string][]string{}, map[string]bool{}
 	for _, t := range tests {
-		names[t.pkg] = append(names[t.pkg], t.name)
+		names[t.pkg], yields[t.pkg] = append(names[t.pkg], t.name), t.watchesNoClock()
 	}
 	// The packages with the most tests start first, so that the stage does not end on one of them alone.
 	packages := slices.SortedFunc(maps.Keys(names), func(a, b string) int {
@@ -119,13 +119,16 @@ func (s stage) run(tests []test, count int, r *report, nearlyOver func()) {
 				if s.race {
 					command.Args = append(command.Args, "-short")
 				}
+				if yields[pkg] {
+					command.Args = append(command.Args, "-exec=nice -n 10")
+				}
 				if s.sparse {
 					command.Args = append(command.Args, "-parallel="+strconv.Itoa(s.atOnce()))
 				}
 				// Without a seed, the property tests draw other cases in each run. The caller's own seed wins.
 				command.Env = append([]string{"RAPID_SEED=1"}, os.Environ()...)
 				events, err := command.CombinedOutput()
-				if r.add(pkg, share, events, err); left.Add(-1) <= 1 {
+				if r.add(pkg, share, events, err); left.Add(-1) <= int64(s.tail()) {
 					nearlyOver()
 				}
 				return nil

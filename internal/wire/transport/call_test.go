@@ -222,11 +222,11 @@ func TestHandlerGetsTheDeadline(t *testing.T) {
 }
 
 // rawCall is a caller that never sends a cancellation, like one behind a partition.
-func rawCall(t *testing.T, addr string, security Security, deadline time.Duration, request string) *frameReader {
+func rawCall(t *testing.T, addr string, security Security, within time.Duration, request string) *frameReader {
 	conn, _, err := security.dial(t.Context(), addr, callsPath)
 	must(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
-	must(t, conn.writeJoined(append(header{length: len(request), kind: kindCall, method: write, clock: deadline}.append(nil), request...)))
+	must(t, conn.writeJoined(append(header{length: len(request), kind: kindCall, method: write, clock: now() + within}.append(nil), request...)))
 	frames := newFrameReader(conn)
 	return &frames
 }
@@ -234,10 +234,10 @@ func rawCall(t *testing.T, addr string, security Security, deadline time.Duratio
 func TestServerEnforcesTheDeadlineByItself(t *testing.T) {
 	withAndWithoutTLS(t, func(t *testing.T, security Security) {
 		n, ended := waitingNode(t, security)
-		if h, err := rawCall(t, n.addr, security, now(), "wait").next(); err != nil || h.kind != kindExpired {
+		if h, err := rawCall(t, n.addr, security, 0, "wait").next(); err != nil || h.kind != kindExpired {
 			t.Errorf("a request read after its deadline got %v, %v", h, err)
 		}
-		rawCall(t, n.addr, security, now()+2*time.Second, "wait")
+		rawCall(t, n.addr, security, 2*time.Second, "wait")
 		if err := receive(t, ended); !errors.Is(err, context.DeadlineExceeded) {
 			t.Errorf("the handler saw %v", err)
 		}

@@ -155,7 +155,11 @@ func TestABusyNodeSaysWhenToTryAgainAndKeepsTheSession(t *testing.T) {
 
 func TestStalledClientHoldsUpNoHandlerAndLittleMemory(t *testing.T) {
 	withAndWithoutTLS(t, func(t *testing.T, security Security) {
-		const calls, size = 400, 256 << 10
+		const size = 256 << 10
+		calls := int64(400)
+		if testing.Short() { // under the race detector, so many could outlast the time that a node waits for a stalled client
+			calls = 100
+		}
 		var turn sync.Mutex
 		var seen, most atomic.Int64
 		var n *node
