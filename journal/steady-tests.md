@@ -139,3 +139,31 @@ Allowing both margins at once was tried first, and a review found it weaker than
 
 The test's 40 meters also made only one feeder, so none could switch. That case stays as `TestOutageOfALoneFeeder`, and the old name has two feeders and 15 switched meters.
 Both passed at 276 random times over 23 days. In the last 120, the worst of 36,885 figures was 1% from the checker's.
+
+## The client's tests, all on virtual time
+
+Four of six submissions were refused, each for a test that had just passed. The last was `TestAWritesTimeoutCountsFromItsLastProgress`, under the race detector on a machine half as fast: one of its ten rounds took over 3 s.
+The sections above mended four tests of `client` one by one, for the same cause. But every test that uses the model has the client's 3 s of patience and its repeats, so all 270 were open to it.
+
+| option | verdict |
+|---|---|
+| A longer patience for each | The client still repeats slow calls, which many tests count. And those that wait for a failure would take longer. |
+| The stage of deadlines | They would run in series, and not under the race detector. |
+| Pipes and `testing/synctest` for all | Chosen. Three tests of TLS stay on sockets: two with five minutes of patience, and one among the deadlines. |
+
+Six failed at first. Three or more of them read the clock before it had been moved from the year 2000, which `onVirtualTime` now does first. The others needed an answer to be later than its question, so a call takes 100 µs.
+With the renewal of a write's deadline taken out, the test above fails. With the waits of `forget` taken out, three others do.
+
+To look for more, we froze each test process for up to half a second, on average four times a second of its running, on two cores that were full:
+
+| packages | result |
+|---|---|
+| `httpapi`, `admission`, `vfs`, `objects` and `auth`, three times each; `cli`, `server` and `backup`, once | All passed. `wal` was stopped for time; its tests have no upper bound. |
+| `transport` with `-race`, six at once on one core, and frozen three quarters of the time | Six tests failed, and the runs were stopped before their end. |
+
+Two of the six are mended. `TestStalledClientHoldsUpNoHandlerAndLittleMemory` failed in every run: it needs 2.7 s of a core under the race detector, and there now has a quarter of its calls. `TestServerEnforcesTheDeadlineByItself` counted its 2 s from before it dialled.
+The other four met the transport's own timers, or their 20 s of patience, at about a twenty-fifth of a core. They are unchanged. The tests on real processes were only read: their upper bounds on time are all in the last stage.
+
+**Cores.** Tests that watch no clock now run under `nice`, and the linter too. So the race stage's hogs take no core from the real nodes beside them, and the second stage can start when eight processes of the first are left, and not one.
+By the log of a run of 1,106 s, that is about 140 s sooner. That is an estimate, and was not timed.
+The slow tests of arithmetic stay under the race detector. They are not single-threaded, since each answer passes the client's goroutines and the transport, and the stage ends before the tests on processes do.
