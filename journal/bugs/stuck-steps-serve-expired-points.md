@@ -19,3 +19,18 @@ A trial had scans fail if they met a point that had expired by the clock at the 
 and four stories of wrong clocks failed. By the code, a long power cut would also fail backups and queries with no start, until an admin came. That is worse than serving points late, so the trial was dropped.
 
 **Tests.** `TestRetentionCountsOnWhileOnlyTheProcessIsDown` and `TestARangeThatCannotStepServesNoExpiredPointAndRemovesNone`. `TestARangeThatCannotStepAcknowledgesNoExpiredPoint` failed before writes were refused.
+
+## The 15 s
+
+**How it showed.** Two fault runs with periods of seconds saw 20 points that were overdue, and a failed write, while a step was stuck.
+
+**Cause.** A step fell due just when its points had used up their allowance, a hundredth of the period. So any delay was beyond it, and 15 s had to be granted, or each election in the first range would have failed queries.
+
+**Fix.** A range steps after three quarters of the allowance. With a period of 100 hours or more, a step can then be stuck for 15 minutes before any call fails, and no point is served over 5 s late. That holds from about 67 minutes up, with less time to spare.
+All waits still go by the whole allowance, so a keeper does not hold reads for a leader of the earlier program.
+
+**Cost.** A third more steps, each of which is a flush: one in 45 minutes.
+
+**What no fix can do.** With shorter periods the quarter is less than an election, so late points or failed queries remain, and we keep the first. After a longer outage calls must fail. The period may have been lengthened meanwhile, so the range may neither serve those points nor hide them, as they could come back.
+
+**Test.** `TestAStuckStepFailsNothingAtFirstAndThenServesNoLatePoint` fails on both counts without the fix.

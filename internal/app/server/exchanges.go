@@ -39,5 +39,5 @@ func (r *runner) moveAndExpireExchanges(ctx context.Context) (pause time.Duratio
 	if err != nil || retention.Period == 0 {
 		return retentionEvery, err
 	}
-	return min(protocol.RetentionStep(retention.Period), retentionEvery), r.gateway.ExpireExchanges(ctx, retention)
+	return min(protocol.RetentionLag(retention.Period), retentionEvery), r.gateway.ExpireExchanges(ctx, retention)
 }

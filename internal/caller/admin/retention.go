@@ -140,7 +140,7 @@ func (c *Client) ExpireExchanges(ctx context.Context, r Retention) error {
 		return nil
 	}
 	// A range is up to a step behind, and all would be asked in vain until then.
-	due, err := c.hasExchangesBefore(ctx, time.Now().Add(-r.Period-protocol.RetentionStep(r.Period)).UnixNano())
+	due, err := c.hasExchangesBefore(ctx, time.Now().Add(-r.Period-protocol.RetentionLag(r.Period)).UnixNano())
 	if due {
 		_, err = c.spreadRetention(ctx, false)
 	}

@@ -163,11 +163,11 @@ type Retention struct {
 	Witnessed bool
 }
 
-// LeastRetentionStep bounds RetentionStep.
+// LeastRetentionStep is the least by which a horizon moves. Each step costs a flush.
 const LeastRetentionStep = time.Second
 
-// RetentionStep is how far a horizon moves at once. Each step costs a flush.
-func RetentionStep(period time.Duration) time.Duration {
+// RetentionLag is how long a point may outlast a period.
+func RetentionLag(period time.Duration) time.Duration {
 	return min(max(period/100, LeastRetentionStep), time.Hour)
 }
 

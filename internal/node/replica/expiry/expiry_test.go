@@ -17,7 +17,7 @@ const (
 
 var (
 	setting = protocol.Retention{Version: setAt, Period: period}
-	step    = protocol.RetentionStep(period)
+	step    = protocol.RetentionLag(period)
 )
 
 // leader is the first of five seats. Their clocks are right, but for skew.
@@ -112,5 +112,26 @@ func TestReadsWaitForAStepOnlyAfterAnOutage(t *testing.T) {
 	}
 	if l.Now += time.Minute; l.UnexpiredFrom() <= l.Held.Horizon || l.UnexpiredFrom() > l.trueTime()-int64(period) {
 		t.Errorf("answers may have points from %d, with the horizon at %d", l.UnexpiredFrom(), l.Held.Horizon)
+	}
+}
+
+func TestAStuckStepFailsNothingAtFirstAndThenServesNoLatePoint(t *testing.T) {
+	l := newLeader()
+	for _, due := l.Due(l.seats()); !due; _, due = l.Due(l.seats()) {
+		l.Now += time.Second
+	}
+	l.stepIfDue()
+	var stuckFor time.Duration
+	for end := l.Now + 3*step; l.Now < end; l.Now += time.Second {
+		if _, due := l.Due(l.seats()); due && l.UnexpiredFrom() == 0 {
+			stuckFor += time.Second
+		}
+		oldest := max(l.Held.Horizon, l.UnexpiredFrom())
+		if late := time.Duration(l.trueTime()-oldest) - period - step; late > 5*time.Second {
+			t.Fatalf("it serves a point that is %v late", late)
+		}
+	}
+	if stuckFor < 10*time.Minute {
+		t.Errorf("reads fail once a step has been stuck for %v", stuckFor)
 	}
 }

@@ -62,7 +62,7 @@ func (r Range) Problem(seats Seats) string {
 		return ""
 	}
 	// Even the briefest blackout loses the count since the last step. A second step is too little to call an admin for.
-	allowed := r.Clock.limits.Slack + 2*protocol.RetentionStep(period)
+	allowed := r.Clock.limits.Slack + 2*protocol.RetentionLag(period)
 	clock, ok := seats.agreed()
 	if counted := r.counted(); ok && time.Duration(clock-counted).Abs() > allowed {
 		return fmt.Sprintf("its nodes' clocks say %s, but retention has counted to %s; put the clocks right, or if they are, set the same period again with `meterline retention`",

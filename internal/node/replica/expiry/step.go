@@ -56,10 +56,15 @@ func (r Range) Change(setting protocol.Retention, seats Seats) *rangestate.Chang
 	return r.stepTo(setting, setting.Within(now))
 }
 
+// stride is how far the horizon moves at once. It leaves a quarter of the lag, in which a step that is stuck does no harm.
+func (r Range) stride() time.Duration {
+	return max(protocol.RetentionLag(r.period())/4*3, protocol.LeastRetentionStep)
+}
+
 // stepAt returns the time to step to if the clock says so much, and whether that is due.
 // Each range steps at a phase of its own, or all would flush together.
 func (r Range) stepAt(clock int64) (to int64, due bool) {
-	step := protocol.RetentionStep(r.period())
+	step := r.stride()
 	phases := int64(min(step/protocol.LeastRetentionStep, maxPhases))
 	grain, phase := int64(step)/phases, int64(uint64(r.ID)%uint64(phases))
 	return clock / grain * grain, (clock/grain+phase)/phases > (r.believed()/grain+phase)/phases

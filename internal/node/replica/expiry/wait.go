@@ -1,6 +1,7 @@
 package expiry
 
 import (
+	"math"
 	"time"
 
 	"meterline/internal/wire/protocol"
@@ -11,12 +12,12 @@ const patience = 5 * time.Second
 
 // IsOverdue reports whether the range should have stepped some time ago.
 func (r Range) IsOverdue() bool {
-	return r.period() != 0 && time.Duration(r.believe(r.Clock.wall())-r.believed())-protocol.RetentionStep(r.period()) > r.Clock.limits.Late
+	return r.period() != 0 && time.Duration(r.believe(r.Clock.wall())-r.believed())-protocol.RetentionLag(r.period()) > r.Clock.limits.Late
 }
 
 // OverdueHorizon is the least to which an overdue step will move the horizon.
 func (r Range) OverdueHorizon() int64 {
-	return r.believe(r.Clock.wall()) - int64(r.period()+protocol.RetentionStep(r.period()))
+	return r.believe(r.Clock.wall()) - int64(r.period()+protocol.RetentionLag(r.period()))
 }
 
 // UnexpiredFrom is zero unless a step is stuck. Points before it have then expired, by the count and the clock alike, and no answer may have them.
@@ -27,9 +28,10 @@ func (r Range) UnexpiredFrom() int64 {
 		return 0
 	}
 	const waits = 3 // of reads, which outlast an election in the first range
-	overdue := time.Duration(min(r.Clock.wall(), r.counted())-r.believed()) - protocol.RetentionStep(period)
-	if late := r.Clock.limits.Late; overdue/waits > late {
-		return r.Held.Horizon + int64(overdue-waits*late)
+	late := min(r.Clock.limits.Late, math.MaxInt64/(2*waits))
+	allowed := max(protocol.RetentionLag(period)+late, r.stride()+waits*late)
+	if overdue := time.Duration(min(r.Clock.wall(), r.counted())-r.believed()) - allowed; overdue > 0 {
+		return r.Held.Horizon + int64(overdue)
 	}
 	return 0
 }
