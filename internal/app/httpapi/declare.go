@@ -46,15 +46,16 @@ func (a *API) declare(read func(form) (declared.Change, error), parameters ...st
 			refuse(w, http.StatusBadRequest, err.Error())
 			return
 		}
-		ctx, cancel := context.WithTimeout(r.Context(), a.limits.patience)
+		// A change may look at every meter, so only its preparation has the patience. Each later step has its own limit, as a delete's has.
+		preparing, cancel := context.WithTimeout(r.Context(), a.limits.patience)
 		defer cancel()
-		actOnConsent(w, r.WithContext(ctx), f.Get("yes"), func(time.Time) (act, error) {
+		actOnConsent(w, r, f.Get("yes"), func(time.Time) (act, error) {
 			change, err := read(f)
-			declaration := act{prepare: func(ctx context.Context) (client.Prepared, error) {
-				return a.config.Client.PrepareDeclaration(ctx, change)
+			declaration := act{prepare: func(context.Context) (client.Prepared, error) {
+				return a.config.Client.PrepareDeclaration(preparing, change)
 			}}
 			if change.IDs != nil { // no other can cost a reading, and the console's reads should not void those
-				declaration.offer = a.config.Client.OfferIDs
+				declaration.offer = func(context.Context) error { return a.config.Client.OfferIDs(preparing) }
 			}
 			return declaration, err
 		})
