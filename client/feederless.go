@@ -33,8 +33,8 @@ func (e *AmbiguousError) Unwrap() []error {
 	return []error{ErrRefused, ErrInvalid}
 }
 
-// without returns the points that an error does not name, or nil if there are none.
-func (b *Batch) without(ambiguous *AmbiguousError) *Batch {
+// without returns the points that an error does not name, as a batch if there are any.
+func (b *Batch) without(ambiguous *AmbiguousError) []*Batch {
 	rest := &Batch{feederless: true, terms: b.terms}
 	for i := range b.Len() {
 		series, at, value := b.points.Point(i)
@@ -46,7 +46,7 @@ func (b *Batch) without(ambiguous *AmbiguousError) *Batch {
 	if rest.Len() == 0 {
 		return nil
 	}
-	return rest
+	return []*Batch{rest}
 }
 
 // ErrManyLookUps refuses a batch for its MaxLookUps.
@@ -65,7 +65,7 @@ func (c *Client) place(ctx context.Context, b *Batch) (p *settle.Placement, err 
 }
 
 // placeAndSend returns how many points it has sent, and those, if any, that it has not because their look-up was overtaken.
-func (c *Client) placeAndSend(ctx context.Context, b *Batch) (sent int, rest *Batch, err error) {
+func (c *Client) placeAndSend(ctx context.Context, b *Batch) (sent int, rest []*Batch, err error) {
 	var sending *write.Write
 	defer func() {
 		if errors.Is(err, ErrUnknown) && sending != nil {
@@ -90,8 +90,8 @@ func (c *Client) placeAndSend(ctx context.Context, b *Batch) (sent int, rest *Ba
 		prepare(write)
 		p.Prepare(write, b.terms)
 	}, p.Check)
-	if p.Withdrawn.Len() > 0 {
-		rest = &Batch{points: p.Withdrawn, feederless: true, terms: p.Terms}
+	for _, withdrawn := range p.Withdrawn {
+		rest = append(rest, &Batch{points: withdrawn.Points, feederless: true, terms: withdrawn.Terms})
 	}
 	return p.Sent(), rest, err
 }

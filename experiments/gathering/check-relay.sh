@@ -30,6 +30,7 @@ CORRECTS_IN_DOUBT apart
 RENEWS_IN_DOUBT apart
 PLAIN_WHEN_SENT_BACK apart
 OVERLOOKS_REMOVAL apart
+NEW_LEADER_TRACES apart
 AGAIN_IS_UNSAVED apart"
 whole=$(printf 'WHOLE %s\n' apart unique emptyA emptyB)
 

@@ -41,7 +41,11 @@ byte fence[2], spared[2];
 bool closed[2], closedAgain;
 #define passes(kind) (!closed[kind] && fence[kind] == 0 || spared[kind] == 0)
 
+/* untouched: A's leader knows that no write of the key lay between the start of the offer's era and a removal. traced: nor has there been any since. */
+bool untouched, traced;
+
 inline takeNewestEra() {
+	untouched = true; traced = true;
 	listingFence = 0; raised[OPENER] = 0; raised[DELETER] = 0; carried[0] = 0; carried[1] = 0; carried[2] = 0;
 	fence[ANY] = 0; spared[ANY] = (spared[ANY] == CLOSED -> CLOSED : 0);
 	fence[REMOVAL] = 0; spared[REMOVAL] = (spared[REMOVAL] == CLOSED -> CLOSED : 0)
@@ -69,7 +73,7 @@ bool spent, met, ended, acknowledged, refused, superseded;
 inline close(removes) {
 	closed[ANY] = true; spared[ANY] = CLOSED; closedAgain = true; current = 0;
 	if
-	:: removes && !ended -> closed[REMOVAL] = true; spared[REMOVAL] = CLOSED
+	:: removes && !ended -> closed[REMOVAL] = true; spared[REMOVAL] = CLOSED; untouched = traced
 	:: else
 	fi
 }
@@ -101,7 +105,7 @@ inline put(to, what) {
 	fi;
 	value[to] = what;
 	if
-	:: to == A -> stores = true; current = 0
+	:: to == A -> stores = true; current = 0; traced = false
 	:: else
 	fi
 }
@@ -211,7 +215,7 @@ proctype sender() {
 			if
 			:: onlyAdds && value[f] != 0 && value[f] != OWN /* it ends as unknown */
 #ifndef OVERLOOKS_REMOVAL
-			:: onlyAdds && value[f] == 0 && !passes(REMOVAL) /* likewise, once the range is open */
+			:: onlyAdds && value[f] == 0 && !passes(REMOVAL) && !untouched /* likewise, once the range is open */
 #endif
 			:: else -> enter(f); write(f, OWN); acknowledged = true
 			fi
@@ -220,7 +224,7 @@ proctype sender() {
 	};
 done:
 	atomic { forget(); f = 0; doubt = false; onlyAdds = false; ended = true; met = true; loose = offered; answer = 0;
-		closed[REMOVAL] = false; fence[REMOVAL] = 0; spared[REMOVAL] = 0 /* only the sender asks that */
+		closed[REMOVAL] = false; fence[REMOVAL] = 0; spared[REMOVAL] = 0; untouched = false; traced = false /* only the sender asks that */
 	}
 }
 
@@ -455,6 +459,11 @@ end:
 }
 
 inline loseMemory() {
+#ifdef NEW_LEADER_TRACES
+	untouched = true; traced = true;
+#else
+	untouched = false; traced = false;
+#endif
 	spared[ANY] = (closed[ANY] -> CLOSED : fence[ANY]); spared[REMOVAL] = (closed[REMOVAL] -> CLOSED : fence[REMOVAL])
 }
 

@@ -2,7 +2,6 @@ package settle
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"iter"
 	"maps"
@@ -41,10 +40,8 @@ func (l *LookUp) HoldersAmong(readings []Reading, feeders map[string][]string) (
 // Placement is a batch's points, with each that has no feeder moved to where its reading is, in the cluster or in the batch.
 type Placement struct {
 	Points *batch.Builder
-	// Withdrawn are those that the write has not saved, and that are to be placed again.
-	Withdrawn batch.Builder
-	// Terms go with those to their next write.
-	Terms Terms
+	// Withdrawn are those that the write has not saved, and that are to be placed again, one Rest after another.
+	Withdrawn []*Rest
 
 	// unsaved counts those of Points that are withdrawn.
 	unsaved int
@@ -68,10 +65,16 @@ type twin struct {
 	value  float64
 }
 
+// Rest is some withdrawn points that have the same doubt.
+type Rest struct {
+	Points batch.Builder
+	Terms
+}
+
 // Terms are what a batch's earlier writes leave to the one of its withdrawn points. The zero value is for its first.
 type Terms struct {
 	again bool
-	// doubt, unless zero, is the least write.Check.Doubt of any of the points.
+	// doubt, unless zero, is the write.Check.Doubt of the points.
 	doubt whereabouts.Stamp
 	// ids are set if those decided what an earlier write saved, or the values that it withdrew.
 	ids *declared.IDs
@@ -248,10 +251,12 @@ func (p *Placement) holdersFor(checks []write.Check) (Holders, error) {
 }
 
 func (p *Placement) withdraw(check write.Check, ruledBy *declared.IDs) {
-	p.Terms.again, p.Terms.ids, p.unsaved = true, ruledBy, p.unsaved+check.To-check.From
-	if check.Doubt != 0 {
-		p.Terms.doubt = min(cmp.Or(p.Terms.doubt, check.Doubt), check.Doubt)
+	// Parts with another doubt come one after another.
+	if n := len(p.Withdrawn); n == 0 || p.Withdrawn[n-1].doubt != check.Doubt {
+		p.Withdrawn = append(p.Withdrawn, &Rest{Terms: Terms{again: true, doubt: check.Doubt, ids: ruledBy}})
 	}
+	rest := &p.Withdrawn[len(p.Withdrawn)-1].Points
+	p.unsaved += check.To - check.From
 	i := check.From
 	for feeder, r := range readingsIn(check.Points, check.From, check.To) {
 		_, _, value := check.Points.Point(i)
@@ -259,10 +264,10 @@ func (p *Placement) withdraw(check write.Check, ruledBy *declared.IDs) {
 			feeder = ""
 		}
 		if p.twins[r] == nil {
-			p.Withdrawn.Add([]byte(r.on(feeder).Series), r.Time, value)
+			rest.Add([]byte(r.on(feeder).Series), r.Time, value)
 		}
 		for _, given := range p.twins[r] {
-			p.Withdrawn.Add([]byte(r.on(given.feeder).Series), r.Time, given.value)
+			rest.Add([]byte(r.on(given.feeder).Series), r.Time, given.value)
 		}
 	}
 }

@@ -74,6 +74,15 @@ func sizeOf(boxes []Box) (bytes int) {
 	return bytes
 }
 
+// Newest bounds the times of the points that were stored after Since.
+func (r *Record) Newest() int64 {
+	newest := int64(keys.MinTime)
+	for i := range r.Written {
+		newest = max(newest, r.Written[i].Newest)
+	}
+	return newest
+}
+
 // Write notes that the entry at index stores the points of a Full outline.
 func (r *Record) Write(index uint64, outline Outline) {
 	for len(outline) > 0 {

@@ -12,7 +12,6 @@ import (
 	"meterline/internal/caller/gather"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/node/replica"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/declared"
@@ -30,8 +29,8 @@ var senderBugs = []plantedBug{
 		new: "|| !BUG && r.doubt != 0 ||", story: "TestAPointInDoubtThatIsRefiledIsNeverRefused",
 	},
 	{
-		name: "forget the doubt of a point that is refiled", file: "caller/settle/place.go", old: "if check.Doubt != 0 {",
-		new: "if !BUG && check.Doubt != 0 {", story: "TestAPointInDoubtThatIsRefiledUndoesNoCorrection",
+		name: "forget the doubt of a point that is refiled", file: "caller/settle/place.go", old: "doubt: check.Doubt,",
+		new: "doubt: map[bool]whereabouts.Stamp{false: check.Doubt}[BUG],", story: "TestAPointInDoubtThatIsRefiledUndoesNoCorrection",
 	},
 	{
 		name: "only add a write's points that were never in doubt", file: "caller/write/doubt.go", old: "r.doubt, r.parts = parts[0].Doubt,",
@@ -205,7 +204,7 @@ func TestADoubtInOneSpanStopsNoCorrectionInAnother(t *testing.T) {
 }
 
 // The first reading is in doubt, and the second is not. Both come under a feeder meanwhile, and only the second with another value.
-func TestKnownBugACorrectionThatIsRefiledBesideAPointInDoubtEndsUnknown(t *testing.T) {
+func TestACorrectionThatIsRefiledBesideAPointInDoubtIsSaved(t *testing.T) {
 	t.Parallel()
 	refile := func(corrects bool) error {
 		return symptomOf(t, calm, func(w *world) error {
@@ -238,7 +237,7 @@ func TestKnownBugACorrectionThatIsRefiledBesideAPointInDoubtEndsUnknown(t *testi
 		})
 	}
 	must(t, refile(false))
-	knownbug.Shows(t, refile(true))
+	must(t, refile(true))
 }
 
 // The entry with the write's new readings is on only two disks when the lead is passed on.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"meterline/internal/caller/route"
-	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
@@ -135,17 +134,50 @@ func TestAWriteWhosePieceIsStillOnItsWayIsNotRefused(t *testing.T) {
 }
 
 // A purge takes the meter's id out of the range's record of the delete, which then stands for its whole feeder.
-func TestKnownBugAPurgeOfAnotherMeterLeavesAPointInDoubt(t *testing.T) {
-	t.Parallel()
-	knownbug.Shows(t, symptomOf(t, rememberAll, func(w *world) error {
-		s := w.stageOneReading(declared.IDsPerFeeder, 0)
-		return s.putInDoubt(false, func() {
+func TestAPurgeOfAnotherMeterLeavesNoPointInDoubt(t *testing.T) {
+	tellInDoubt(t, func(s *oneReading) {
+		s.complain(s.putInDoubt(false, func() {
 			s.deleteOn(feederA, "bystander")
 			leader := s.settled(s.rangeA).leader
 			for range 3 { // as an admin asks until it is done
 				leader.now(func() { leader.node.Seats.Purge(leader.clock()) })
 				s.runFor(200 * time.Millisecond)
 			}
+		}))
+		s.require(values{feederA: ownValue}, "an acknowledged write is missing")
+	})
+}
+
+func TestADeleteBeforeAWriteLeavesNoPointInDoubt(t *testing.T) {
+	for name, opens := range map[string]bool{"once the range is open": true, "while it is closed": false} {
+		t.Run(name, func(t *testing.T) {
+			tellInDoubt(t, func(s *oneReading) {
+				s.holdsUpRaises = !opens
+				if s.deleteOn(feederA, "relayed"); opens {
+					s.awaitOpening()
+				}
+				s.complain(s.putInDoubt(false, func() {}))
+				s.require(values{feederA: ownValue}, "an acknowledged write is missing")
+			})
 		})
-	}))
+	}
+}
+
+// The new leader's trail has no key from before its term.
+func TestAPointInDoubtCrossesNoDeleteUnderANewLeader(t *testing.T) {
+	tellInDoubt(t, func(s *oneReading) {
+		outcome := s.putInDoubt(true, func() {
+			s.deleteTheReading()
+			s.restartLeader()
+		})
+		s.require(values{}, "one write has taken effect both before and after a delete")
+		s.requireUnknown(outcome)
+	})
+}
+
+func (s *oneReading) restartLeader() {
+	leader := s.settled(s.rangeA).leader
+	leader.stop(true)
+	leader.start()
+	s.runFor(failoverLimit)
 }

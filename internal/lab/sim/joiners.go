@@ -178,19 +178,18 @@ func (j *joiners) write(c *client, points []point, then func(error)) {
 	builder, sent := j.book.begin(points)
 	var err error
 	c.runErrand(cmp.Or(c.errandLimit, time.Minute), func(cluster settle.Cluster) {
-		var terms settle.Terms
-		for round := 0; err == nil && builder.Len() > 0; round++ {
+		for round, due := 0, []*settle.Rest{{Points: *builder}}; err == nil && len(due) > 0; round++ {
 			var p *settle.Placement
-			if p, err = settle.Place(builder, &settle.LookUp{Cluster: cluster}, &j.loners); err != nil {
+			if p, err = settle.Place(&due[0].Points, &settle.LookUp{Cluster: cluster}, &j.loners); err != nil {
 				sent.refused = round == 0
 				return
 			}
 			err = cluster.Write(p.Points, func(op *write.Write) {
-				if p.Prepare(op, terms); c.leastStride > 0 {
+				if p.Prepare(op, due[0].Terms); c.leastStride > 0 {
 					op.WhileItProgresses(c.leastStride, func() time.Duration { return cmp.Or(c.timeout, writeTimeout) })
 				}
 			}, p.Check)
-			builder, terms, sent.refused = &p.Withdrawn, p.Terms, round == 0 && errors.Is(err, route.ErrRefused)
+			due, sent.refused = append(p.Withdrawn, due[1:]...), round == 0 && errors.Is(err, route.ErrRefused)
 		}
 	}, func() {
 		j.w.logf("a joiner wrote %v from %v: %v", points, sent.first, err)

@@ -80,7 +80,7 @@ func TestACorrectionMeetsASecondHolderThatCameJustAfterItsCheck(t *testing.T) {
 				}}.Write(p.Points, func(op *write.Write) { p.Prepare(op, settle.Terms{}) }, p.Check)
 			}, func() { then(err) })
 		}))
-		if p.Withdrawn.Len() != 1 {
+		if len(p.Withdrawn) != 1 {
 			w.failf("the correction is saved, and the first feeder has %v", d.storedValues(first))
 		}
 	})

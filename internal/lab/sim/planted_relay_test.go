@@ -140,6 +140,10 @@ var relayBugs = []plantedBug{
 		story: "TestAPointInDoubtUndoesNoCorrection",
 	},
 	{
+		name: "NEW_LEADER_TRACES take a key from before the trail for unwritten", file: "node/replica/ordering/trail.go", old: "if b.mark > after &&",
+		new: "if !BUG && b.mark > after &&", story: "TestAPointInDoubtCrossesNoDeleteUnderANewLeader",
+	},
+	{
 		name: "OVERLOOKS_REMOVAL add a point in doubt that has been deleted", file: addsAtLeader, old: "case !s.mayHaveRemoved(",
 		new: "case BUG || !s.mayHaveRemoved(", story: "TestAPointInDoubtCrossesNoDelete",
 	},

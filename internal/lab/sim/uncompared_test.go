@@ -98,9 +98,11 @@ func TestTheLastWholeKeeperSettlesAPointInDoubtThoughItIsLeaving(t *testing.T) {
 	})
 }
 
+// The range cannot tell this delete from one that took the write's own point.
 func TestKnownBugADeleteBeforeAWriteCanLeaveItsPointsInDoubt(t *testing.T) {
 	knownbug.Shows(t, symptomOf(t, rememberAll, func(w *world) error {
 		s := w.stageOneReading(declared.IDsPerFeeder, 0)
+		s.save(under(feederA, theReading), ownValue)
 		s.deleteOn(feederA, "relayed")
 		s.awaitOpening()
 		return s.putInDoubt(false, func() {})

@@ -79,7 +79,7 @@ type world struct {
 	holdsUpRaises bool
 	// declarer is set if the ids change throughout the run.
 	declarer *declarer
-	errands   []*errand
+	errands  []*errand
 	// compactFrom puts off all compaction, and verifyFrom the reading of files after a start.
 	compactFrom, verifyFrom time.Duration
 	now                     time.Duration

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -119,11 +120,10 @@ func (s *seat) judgeInDoubt(w *Write) (_ protocol.WriteResult, settled bool) {
 	case len(a.Differing) > 0:
 		return protocol.WriteResult{Fault: s.fault(protocol.Differs, "a point that may have been saved has another value")}, true
 	}
-	removed, known := s.state.RemovedSince(a.Era)
 	switch {
-	case !s.mayHaveRemoved(a.offered, nil, removed, known):
+	case !s.mayHaveRemoved(a, nil):
 		return protocol.WriteResult{}, false
-	case s.mayHaveRemoved(a.offered, a.Equal, removed, known):
+	case s.mayHaveRemoved(a, a.Equal):
 		return s.oldEra(s.state.Fences().Adds.Era, "a point that may have been saved may also have been deleted since"), true
 	case a.Through < s.state.Erased.Deleted:
 		return s.deferAdds("there has been a delete since the points were compared"), true
@@ -131,25 +131,41 @@ func (s *seat) judgeInDoubt(w *Write) (_ protocol.WriteResult, settled bool) {
 	return protocol.WriteResult{}, false
 }
 
-// mayHaveRemoved leaves out the points that are held, and those that have expired and will not be stored.
-func (s *seat) mayHaveRemoved(points batch.Batch, held []store.Place, removed []keys.Selection, known bool) bool {
+// mayHaveRemoved reports whether a gatherer can have saved one of the points, other than those held, before a removal that covers it.
+// An era does not say that a delete ended before the write began. But the trail may show that nothing wrote the key between the two.
+func (s *seat) mayHaveRemoved(a *Adds, held []store.Place) bool {
+	covered := s.underRemovals(a, held)
+	if covered.Len() == 0 {
+		return false
+	}
+	points, next := covered.Encode(nil, 0, covered.Len(), math.MaxInt)
+	after, upTo, known := s.state.RemovableAdds(a.Era)
+	return !known || next < covered.Len() || s.leader.trail.MayHaveWritten(points, after, upTo)
+}
+
+// underRemovals leaves out the points that are held, and those that have expired and will not be stored.
+func (s *seat) underRemovals(a *Adds, held []store.Place) *batch.Builder {
+	removed, known := s.state.RemovedSince(a.Era)
 	if !known {
 		removed = []keys.Selection{keys.All(keys.Everything)}
 	}
-	oldest := s.state.Erased.Retention.Oldest()
-	removed = slices.DeleteFunc(slices.Clone(removed), func(sel keys.Selection) bool { return sel.To <= oldest })
-	for reader, position := points.Reader(), uint32(0); len(removed) > 0 && reader.Next(); position++ {
+	oldest, covered := s.state.Erased.Retention.Oldest(), new(batch.Builder)
+	removed = slices.DeleteFunc(removed, func(sel keys.Selection) bool { return sel.To <= oldest })
+	for reader, position := a.offered.Reader(), uint32(0); len(removed) > 0 && reader.Next(); position++ {
 		times, _ := reader.Points()
+		added := make([]bool, len(times))
 		for i := range removed {
 			from, to := removed[i].Window(reader.Series())
 			for at, _ := slices.BinarySearch(times, max(from, oldest)); at < len(times) && times[at] < to; at++ {
-				if _, isHeld := slices.BinarySearchFunc(held, store.Place{Series: position, Time: times[at]}, store.Place.Compare); !isHeld {
-					return true
+				if _, isHeld := slices.BinarySearchFunc(held, store.Place{Series: position, Time: times[at]}, store.Place.Compare); !isHeld && !added[at] {
+					covered.Add(reader.Series(), times[at], 0)
+					added[at] = true
 				}
 			}
 		}
 	}
-	return false
+	covered.Sort()
+	return covered
 }
 
 func (s *seat) judgeGathered(w *Write) (_ protocol.WriteResult, settled bool) {

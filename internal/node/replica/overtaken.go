@@ -117,7 +117,7 @@ func (s *seat) passDeletes(w *Write) {
 func (s *seat) traceEntry(command *rangestate.Command, deleted uint64) {
 	l, at := s.leader, s.state.Applied
 	if l.trail == nil && at.Term == l.term {
-		l.trail = s.host.trails.Inherit(at.Index, &s.legacy)
+		l.trail = s.host.trails.Inherit(at.Index, &s.legacy, s.state.Changes.Newest())
 	}
 	if l.trail != nil && s.state.Erased.Deleted == at.Index {
 		l.trail.Deleted(deleted, at.Index, command.Change.Selections)

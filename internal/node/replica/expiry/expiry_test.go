@@ -98,12 +98,14 @@ func TestReadsWaitForAStepOnlyAfterAnOutage(t *testing.T) {
 	var running, returned Wait
 	l := newLeader()
 	for l.Now = time.Second; !l.IsOverdue(); l.Now += time.Second {
-		running.Tick(l.Range)
+		if running.Tick(l.Range); l.UnexpiredFrom() != 0 {
+			t.Fatal("reads fail before a step is overdue")
+		}
 	}
 	if running.Holds(l.Range) {
 		t.Error("reads wait for a step that is stuck")
 	}
-	if !returned.Holds(l.Range) || l.UnexpiredFrom() != 0 {
+	if !returned.Holds(l.Range) {
 		t.Error("reads do not simply wait after an outage")
 	}
 	half := returned.ForHalf()

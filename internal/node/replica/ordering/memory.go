@@ -1,6 +1,7 @@
 package ordering
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -26,14 +27,16 @@ type Memory struct {
 	finder                    finder
 }
 
-// Inherit returns the trail of a leader whose first entry has been applied.
-func (m *Memory) Inherit(first uint64, legacy *Legacy) *Trail {
-	return m.Begin(first, legacy.blurred).inherit(legacy)
+// Inherit returns the trail of a leader whose first entry has been applied. No earlier one has stored a point later than newest.
+func (m *Memory) Inherit(first uint64, legacy *Legacy, newest int64) *Trail {
+	t := m.Begin(first, legacy.blurred)
+	t.blurs[0].newest = newest
+	return t.inherit(legacy)
 }
 
 // Begin is Inherit for a seat that knows only the last entry that may have written points.
 func (m *Memory) Begin(first, lastWritten uint64) *Trail {
-	return &Trail{memory: m, first: first, blurs: []blur{{mark: lastWritten, times: allTimes}}}
+	return &Trail{memory: m, first: first, blurs: []blur{{mark: lastWritten, times: allTimes, newest: math.MaxInt64}}}
 }
 
 // keyWeight allows for long names.
@@ -80,6 +83,8 @@ func takeFirst(steps *[]*Step) *Step {
 type blur struct {
 	mark  uint64
 	times timeSpan
+	// newest bounds the times that they have stored. Those that only shut others out leave no other trace.
+	newest int64
 	// metersBrought is the mark of the latest that may have been a meter's first under a feeder.
 	metersBrought uint64
 	openUntil     time.Duration
@@ -87,6 +92,7 @@ type blur struct {
 
 func (b *blur) absorb(other blur) {
 	b.mark, b.times, b.metersBrought = max(b.mark, other.mark), b.times.hull(other.times), max(b.metersBrought, other.metersBrought)
+	b.newest = max(b.newest, other.newest)
 }
 
 func (t *Trail) meetsBlur(p *Piece) bool {
@@ -105,7 +111,7 @@ func (t *Trail) meetsBlur(p *Piece) bool {
 func (t *Trail) blurForgotten() {
 	for len(t.steps) > 0 && t.steps[0].series == nil && t.steps[0].points == nil {
 		s := takeFirst(&t.steps)
-		next := blur{mark: s.mark, times: s.timeSpan, openUntil: s.at + blurFor}
+		next := blur{mark: s.mark, times: s.timeSpan, newest: s.timeSpan.newest, openUntil: s.at + blurFor}
 		if s.bringsMeters {
 			next.metersBrought = s.mark
 		}

@@ -149,6 +149,21 @@ func (t *Trail) rivals(p *Piece, steps []*Step) (rivals []*Step, known bool) {
 	return rivals, true
 }
 
+// MayHaveWritten is false only if no write with one of the points' keys was proposed beyond the entry at after, and saved up to the one at upTo.
+func (t *Trail) MayHaveWritten(points batch.Batch, after, upTo uint64) bool {
+	footprint, _ := FootprintOf(points, false)
+	for i, b := range t.blurs {
+		if b.mark > after && (i == 0 || t.blurs[i-1].mark <= upTo) && b.times.meets(footprint.timeSpan) && b.newest >= footprint.oldest {
+			return true
+		}
+	}
+	beyond := func(mark uint64) int {
+		return sort.Search(len(t.steps), func(i int) bool { return t.steps[i].mark > mark })
+	}
+	rivals, known := t.rivals(&Piece{Footprint: footprint, Stores: true}, t.steps[beyond(after):beyond(max(after, upTo))])
+	return !known || len(rivals) > 0
+}
+
 // Contended returns the positions of the series for which a piece may have been turned back. It is only a hint.
 func (t *Trail) Contended(points batch.Batch, f *Footprint, seen uint64) (positions []uint32) {
 	find, shared, allowance := &t.memory.finder, map[uint64]bool{}, maxCompared

@@ -68,6 +68,36 @@ func TestATrailAgreesWithAMapOfEveryKey(t *testing.T) {
 	}
 }
 
+// The first ten entries are an earlier leader's, which stored no time beyond 4.
+func TestATrailSaysOfNoWrittenKeyThatItWasNot(t *testing.T) {
+	const first, newest, last = 11, 4, 100
+	for seed := range uint64(200) {
+		r := rand.New(rand.NewPCG(seed, 2))
+		roomy := seed%2 == 0
+		memory, pause := Memory{MaxSeries: 1 << 20, MaxBytes: 1 << 20}, time.Duration(0)
+		if !roomy {
+			memory, pause = Memory{MaxSeries: r.IntN(400), MaxBytes: r.IntN(4000)}, time.Duration(r.IntN(6))*time.Second
+		}
+		trail, written := memory.Inherit(first, &Legacy{blurred: first - 1}, newest), map[uint64]point{}
+		for index := uint64(first + 1); index < last; index++ {
+			written[index] = point{r.IntN(3), int64(index/8) + r.Int64N(3)}
+			placed, _ := trail.Place(pieceOf(index-1, batchOf(1, written[index])), index)
+			trail.EndEntry()
+			placed.Step.Settle(time.Duration(index)*pause, index, placed.Own)
+		}
+		for range 200 {
+			p, after, upTo := point{r.IntN(3), r.Int64N(16)}, r.Uint64N(last), r.Uint64N(last)
+			want := after < first-1 && p.time <= newest
+			for index := after + 1; index <= upTo; index++ {
+				want = want || index > first && written[index] == p
+			}
+			if got := trail.MayHaveWritten(batchOf(0, p), after, upTo); want && !got || roomy && got && !want {
+				t.Fatalf("seed %d: %v may be written after %d and up to %d: %t", seed, p, after, upTo, got)
+			}
+		}
+	}
+}
+
 func TestOnlyRememberedDeletesOfOtherMetersSpareAWrite(t *testing.T) {
 	trail := new(Memory).Begin(5, 0)
 	trail.Deleted(3, 10, []keys.Selection{{Span: keys.Meter("1", "2"), From: 100, To: 200}})

@@ -24,7 +24,7 @@ type Fences struct {
 	Changed uint64
 	// Listing is the directory's. A delete by meter closes it, and each registration carries it to its meter's range.
 	Listing Fence
-	// Removals ascend, and tell which removals of points came before an era. The list is never changed in place.
+	// Removals ascend, and tell which entries, and so which removals of points, came before an era. The list is never changed in place.
 	Removals []Opening
 }
 
@@ -88,21 +88,36 @@ func (s *State) NeedsEra() bool {
 // RemovedSince covers all that deletes and retention have removed since an era began, and perhaps more. It needs no open fence.
 // It is not known across an accepted loss, or once the record of changes has had to forget some.
 func (s *State) RemovedSince(era whereabouts.Stamp) (removed []keys.Selection, known bool) {
-	f := s.Fences()
-	before := slices.IndexFunc(f.Removals, func(o Opening) bool { return o.Era > era })
-	if before < 0 {
-		before = len(f.Removals)
-	}
-	if before == 0 {
+	through, known := s.entryBefore(era)
+	if !known {
 		return nil, false
 	}
-	through := f.Removals[before-1].Through
 	for _, removal := range s.Changes.Removed {
 		if removal.Index > through {
 			removed = append(removed, removal.Selection)
 		}
 	}
 	return removed, through >= s.Changes.Since || through >= s.Erased.Deleted
+}
+
+// entryBefore returns one that was applied before an era began.
+func (s *State) entryBefore(era whereabouts.Stamp) (index uint64, known bool) {
+	for _, o := range slices.Backward(s.Fences().Removals) {
+		if o.Era <= era {
+			return o.Through, true
+		}
+	}
+	return 0, false
+}
+
+// RemovableAdds bounds the entries in which an add of an era can have been saved, if it has been removed since. Those up to after are left out.
+func (s *State) RemovableAdds(era whereabouts.Stamp) (after, upTo uint64, known bool) {
+	after, known = s.entryBefore(era)
+	upTo = max(s.Erased.Deleted, s.Changes.Since)
+	for _, removal := range s.Changes.Removed {
+		upTo = max(upTo, removal.Index)
+	}
+	return after, upTo, known && after >= s.Changes.Since
 }
 
 // IsGathered reports whether it holds a gatherer's adds.
@@ -206,7 +221,7 @@ func (s *State) open(c *Change) {
 	s.editFences(func(f *Fences) {
 		f.Adds.open(o)
 		f.Listing.open(o)
-		if n := len(f.Removals); n == 0 || f.Removals[n-1].Through < min(o.Through, s.Erased.Deleted) && f.Removals[n-1].Era < o.Era {
+		if n := len(f.Removals); n == 0 || f.Removals[n-1].Through < o.Through && f.Removals[n-1].Era < o.Era {
 			f.Removals = append(thinned(f.Removals), o)
 		}
 	})
