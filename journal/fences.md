@@ -25,7 +25,7 @@ A node now asks for a new handshake once its version has risen, and a delete tha
 | **Use that record, and keep only which entries came before which era** | At most 256 pairs of numbers. It outlasts restarts and splits, and waits for nothing. |
 
 **What remains.** The record blurs a delete to its whole feeder at a purge, and once a range has had some hundreds of later ones. A point in doubt on that feeder then ends as unknown, if its sender's era is from before the delete.
-A hash of the meter would narrow that, but ids can be guessed, so it would still name the meter. It is a [known issue](../docs/known-issues.md), with a test.
+A hash of the meter would narrow that, but ids can be guessed, so it would still name the meter. The leader's trail [now clears most such points](bugs/an-earlier-delete-left-points-in-doubt.md).
 
 ## The first range's load
 

@@ -24,7 +24,7 @@ Each point has the era of the offer in which it was first doubted, or zero.
 - **Zero is no doubt.** No range passes era zero, so such an offer can have saved nothing.
 - **An offer has one era.** While a share has points in doubt, its other points travel with theirs. If that is stale, the doubted ones leave for the direct write, and the rest take the newest.
 - **The direct write has a part for each era,** and then one for the points that were never in doubt. One part with the least era would be simpler. But a share that had taken a newer era, after a delete of its own meter, would then be refused for that delete.
-- **A point with no feeder may be withdrawn and refiled.** Its next write is of adds too, and is never gathered or called refused. All that one write withdraws goes together, with the least era. So a correction among them can end as unknown though its own offer was answered.
+- **A point with no feeder may be withdrawn and refiled.** Its next write is of adds too, and is never gathered or called refused. Points keep [their own eras](bugs/an-earlier-delete-left-points-in-doubt.md).
 - **Exchanges are not offered at all.** A gatherer would refuse them, but a broken call would not say so.
 
 ## Learning the era

@@ -140,6 +140,14 @@ var relayBugs = []plantedBug{
 		story: "TestAPointInDoubtUndoesNoCorrection",
 	},
 	{
+		name: "stay open to adds under a longer retention", file: "node/replica/rangestate/erase.go", old: "s.closeToAdds()",
+		new: "if !BUG {\ns.closeToAdds()\n}", story: "TestALateAddBringsNoExpiredPointBack",
+	},
+	{
+		name: "spare a write that has missed a step of the retention", file: "node/replica/overtaken.go", old: "|| w.Since < s.state.Erased.Expired",
+		new: "|| !BUG && w.Since < s.state.Erased.Expired", story: "TestALateWriteBringsNoExpiredPointBack",
+	},
+	{
 		name: "NEW_LEADER_TRACES take a key from before the trail for unwritten", file: "node/replica/ordering/trail.go", old: "if b.mark > after &&",
 		new: "if !BUG && b.mark > after &&", story: "TestAPointInDoubtCrossesNoDeleteUnderANewLeader",
 	},

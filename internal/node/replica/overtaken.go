@@ -100,9 +100,10 @@ func (w *Write) ordinary() bool { return w.Kind == whereabouts.Points && w.Resto
 
 // passDeletes has a write count as sent after the deletes that it missed, if those were of other meters.
 // Since also guards the retry table and the turns, so it must have satisfied those as it was.
+// Under a longer retention the last delete stands for the step before it too, which was of all meters.
 func (s *seat) passDeletes(w *Write) {
 	latest := s.state.Erased.Deleted
-	if w.Since >= latest || w.Since == 0 || !w.Readings || !w.ordinary() || s.leader == nil || s.leader.trail == nil ||
+	if w.Since >= latest || w.Since == 0 || w.Since < s.state.Erased.Expired || !w.Readings || !w.ordinary() || s.leader == nil || s.leader.trail == nil ||
 		s.state.Retries.Judge(&w.Write) != rangestate.Saved || w.Since < s.state.Turns.Needs(w.Batch).Since {
 		return
 	}

@@ -72,6 +72,7 @@ func (s *State) retain(next Retention) bool {
 	}
 	if next.Oldest() < e.Retention.Oldest() {
 		e.Deleted = max(e.Deleted, e.Expired)
+		s.closeToAdds() // if a delete has come since, its leader knows only that one's keys
 	}
 	e.Retention, e.Expired, s.Checkpoint = next, s.Applied.Index, s.Applied.Index
 	if next.Period != 0 {

@@ -57,6 +57,12 @@ var closings = map[string]func(*State) Command{
 		s.next(retainOf(1, 60, 1000))
 		return retainOf(2, 600, 500)
 	},
+	"a longer retention after a delete": func(s *State) Command {
+		s.next(retainOf(1, 60, 1000))
+		s.next(deleteOf("2", s.Applied.Index))
+		s.next(openingOf(firstEra, s.Applied.Index))
+		return retainOf(2, 600, 500)
+	},
 	"an accepted loss": func(*State) Command { return changeOf(Change{Action: Rewind, Span: keys.Everything}) },
 	"a restore's step": func(s *State) Command {
 		return changeOf(Change{Action: StepRestore, Number: s.Applied.Index, Order: &restoring.Order{Step: restoring.Claim, Run: 1}})
