@@ -3,6 +3,12 @@ package tests
 import (
 	"net/http"
 	"testing"
+
+	"meterline/internal/base/format"
+	"meterline/internal/points/batch"
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
+	"meterline/internal/wire/transport"
 )
 
 func TestHealthFailsOnlyWhileANodeIsCutOffFromMostPeers(t *testing.T) {
@@ -19,6 +25,30 @@ func TestHealthFailsOnlyWhileANodeIsCutOffFromMostPeers(t *testing.T) {
 		frozen.resume()
 	}
 	eventually(t, "a passing /health", healthy)
+}
+
+// A courier asks for no permit, so the offer itself must be refused.
+func TestANodeThatIsCutOffGathersNothing(t *testing.T) {
+	c := startCluster(t, setup{})
+	n := c.nodes[0]
+	for _, other := range c.nodes[1:4] {
+		other.pause()
+	}
+	eventually(t, "a failing /health", func() error { return n.get("/health").is(http.StatusServiceUnavailable, "cut off") })
+	var points batch.Builder
+	points.Add(keys.AppendSeries(nil, "1", "1", "kw"), 1767225600e9, 1)
+	points.Sort()
+	offer := protocol.GatherRequest{Span: keys.PointSpace, Pace: protocol.MaxWavePace}
+	offer.Batch, _ = points.Encode(nil, 0, points.Len(), protocol.MaxPieceBytes)
+	check(t, offer.Era.Set(format.V7{}, 1))
+	pool := transport.NewPool(transport.Security{})
+	defer pool.Close()
+	var reply protocol.GatherReply
+	check(t, pool.Ask(t.Context(), n.addr, protocol.MethodGather, &offer, &reply))
+	check(t, expect(reply.Fault.Code == protocol.Unavailable, "it has answered %+v", reply))
+	for _, other := range c.nodes[1:4] {
+		other.resume()
+	}
 }
 
 func TestAWriteForAnotherClusterIsCountedAndSuitsItsClient(t *testing.T) {

@@ -43,7 +43,8 @@ type housekeeping struct {
 	gauges  Gauges
 	machine cluster.Machine
 	full    bool
-	cutOff  bool
+
+	cutOff, sidelined bool
 	// seatsKnownAt is when a node that started with no seat will have heard of all that it has.
 	seatsKnownAt  time.Duration
 	departure     departure

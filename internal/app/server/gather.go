@@ -61,9 +61,6 @@ func (s *server) gather(item *protocol.ParcelItem, answer func(*protocol.GatherR
 			}
 			send(outcome)
 		}
-	case !s.ready():
-		answer(gather.RefuseAsCutOff(item))
-		return
 	case item.To != "":
 		s.metrics.carried.Inc()
 	}

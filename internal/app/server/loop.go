@@ -140,6 +140,7 @@ func (r *runner) runTurn(pushes []transport.Push) (_ []transport.Push, err error
 		r.tickedAt = at
 		r.ready.Store(r.node.Ready())
 		r.cutOff.Store(r.node.CutOff())
+		r.sidelined.Store(r.node.IsSidelined())
 		r.cleared.Store(r.node.Cleared())
 	}
 	if r.node.Log.ReadFailed() {

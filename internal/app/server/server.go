@@ -89,15 +89,16 @@ type server struct {
 	gatherer    *gather.Gatherer
 	ignoredTags *setting.Cache[[]string]
 	// reach is what any client of this node needs.
-	reach    client.Config
-	mesh     *transport.Mesh
-	pool     *transport.Pool
-	metrics  *metrics
-	gate     *admission.Gate
-	diskGate admission.Disk
-	port     *transport.Server
-	current  atomic.Pointer[runner]
-	cutOff   atomic.Bool
+	reach     client.Config
+	mesh      *transport.Mesh
+	pool      *transport.Pool
+	metrics   *metrics
+	gate      *admission.Gate
+	diskGate  admission.Disk
+	port      *transport.Server
+	current   atomic.Pointer[runner]
+	cutOff    atomic.Bool
+	sidelined atomic.Bool
 	// upgrade is set while the folder is kept as an earlier release left it.
 	upgrade atomic.Pointer[upgrade]
 }
@@ -149,6 +150,7 @@ func Run(ctx context.Context, config Config) error {
 	s.gatherer = gateway.NewGatherer(s.Memory.Gathered())
 	s.ignoredTags = setting.NewCache(gateway.IgnoredTagsInForce)
 	s.gatherer.OnReturn = func(why string) { s.metrics.returned.WithLabelValues(why).Inc() }
+	s.gatherer.IsCutOff = func() bool { return !s.ready() || s.sidelined.Load() }
 	if config.WrapDisk != nil {
 		s.disk = config.WrapDisk(disk)
 	}

@@ -32,6 +32,8 @@ const Behind = "scattered writes are arriving faster than their ranges take them
 type Gatherer struct {
 	// OnReturn, if set before any use, hears why each piece goes back to its senders.
 	OnReturn func(why string)
+	// IsCutOff, if set before any use, reports whether the node lacks its peers.
+	IsCutOff func() bool
 	// Former must be set before any use.
 	Former FormerGatherer
 
@@ -67,6 +69,8 @@ func NewGatherer(sender *Sender, writer *write.Writer, clock func() time.Duratio
 func (g *Gatherer) Take(item *protocol.ParcelItem, answer func(*protocol.GatherReply)) {
 	var reply *protocol.GatherReply
 	switch {
+	case g.IsCutOff != nil && g.IsCutOff() && !isOfferOfVersion6(item):
+		reply = refuseAsCutOff(item)
 	case item.To != "":
 		reply = g.carry(*item, answer)
 	case !item.Request.Era.IsZero():
@@ -129,8 +133,13 @@ func Refuse(code protocol.Code, why string) *protocol.GatherReply {
 	return &protocol.GatherReply{Fault: protocol.Fault{Code: code, Message: why}}
 }
 
-// RefuseAsCutOff is the answer of a node that does not reach its peers.
-func RefuseAsCutOff(item *protocol.ParcelItem) *protocol.GatherReply {
+// isOfferOfVersion6 picks those whose senders have asked first, and for which a refusal might be untrue of an earlier copy.
+func isOfferOfVersion6(item *protocol.ParcelItem) bool {
+	return item.To == "" && len(item.Request.Batch) > 0 && item.Request.Era.IsZero()
+}
+
+// refuseAsCutOff has the sender turn to another courier, or to another gatherer.
+func refuseAsCutOff(item *protocol.ParcelItem) *protocol.GatherReply {
 	code := protocol.Unavailable
 	if item.To != "" {
 		code = protocol.Moved

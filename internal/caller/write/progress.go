@@ -22,6 +22,8 @@ const (
 	LeastStride = 64 << 10
 	// mostGrowth is from one stride to the next.
 	mostGrowth = 8
+	// What is under one part in worthRenewal of the first stride is soon done again, and so puts off no error.
+	worthRenewal = 8
 )
 
 // allowance is what a write has if its time can be renewed.
@@ -29,6 +31,8 @@ type allowance struct {
 	// renew returns the time that is then left.
 	renew       func() time.Duration
 	leastStride int
+	// saved is the bytes of the moved meters that it has saved, and of the pieces that others have waited for.
+	saved int
 	// period is what the latest renewal has left.
 	period time.Duration
 	// The latest stride that left meters out had so many bytes, and began at beganAt. It ends with the piece last.
@@ -44,7 +48,18 @@ func (w *Write) WhileItProgresses(leastStride int, renew func() (left time.Durat
 
 // noteProgress is for a piece that has just been saved.
 func (r *Rounds) noteProgress(p *Piece) {
-	if made := r.Job.allowance; made != nil && (len(p.joined) > 0 || len(r.Later) > 0 || made.last != nil) {
+	made := r.Job.allowance
+	if made == nil || len(p.joined) == 0 && len(r.Later) == 0 && made.last == nil {
+		return
+	}
+	if len(r.Later) > 0 {
+		made.saved += len(p.Batch)
+	}
+	for _, pair := range p.joined {
+		made.saved += turns.YieldBytes(pair)
+	}
+	awaitsItsTurn := func(next *Piece) bool { return next.after == p }
+	if made.last != nil || made.saved >= made.leastStride/worthRenewal || slices.ContainsFunc(r.Pieces, awaitsItsTurn) {
 		r.renew()
 	}
 }

@@ -179,3 +179,20 @@ func TestABatchOfManyMovesFailsInItsTimeOnceItMakesNoProgress(t *testing.T) {
 		return nil
 	})
 }
+
+func TestOneMovedMeterPutsOffNoError(t *testing.T) {
+	tellOnceUnique(t, func(w *world, j *joiners) {
+		down := w.splitAt(pointsRange, keys.Feeders("9", "9").Start)
+		j.mustWrite(j.point("1", 0, 0), j.point("9", 1, 0))
+		c, began := j.clients[0], w.now
+		c.timeout, c.leastStride = 3500*time.Millisecond, write.LeastStride
+		w.weather.intercept = func(_ *machine, x *exchange) bool {
+			return x.method == protocol.MethodWrite && (w.now < began+time.Second || routetest.Decode[protocol.WriteRequest](x.request).Pieces[0].Range == down)
+		}
+		err := w.await(func(then func(error)) { j.write(c, []point{j.point("2", 0, 0), j.point("9", 1, 1)}, then) })
+		if took := w.now - began; err == nil || took > c.timeout+200*time.Millisecond {
+			w.failf("after %v the outcome is %v", took, err)
+		}
+		w.weather.intercept = nil
+	})
+}

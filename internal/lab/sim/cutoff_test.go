@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meterline/internal/cluster"
+	"meterline/internal/points/keys"
 )
 
 func TestOnlyNodesThatHearNoMajorityAreCutOff(t *testing.T) {
@@ -33,5 +34,36 @@ func TestOnlyNodesThatHearNoMajorityAreCutOff(t *testing.T) {
 			clear(w.weather.cut)
 			w.until("all hear their peers again", func() bool { return exactly(nil) })
 		}
+	})
+}
+
+// Ranges that were split from one have the same seats, so two partners can give a node most of its majorities.
+func TestANodeThatHearsFewPartnersCarriesNothing(t *testing.T) {
+	byRelay.tell(t, calm, func(w *world) {
+		w.holdDice(true)
+		courier, heard, others := w.machines[0], w.machines[3:cluster.Voters], slices.Clone(w.machines[1:3])
+		moved := w.splitAt(pointsRange, keys.Feeders("9", "9").Start)
+		for _, from := range heard {
+			to := w.spare()
+			seat, _ := w.settled(moved).SeatOn(from.self.Name)
+			w.replace(moved, from, to, seat.Keeper)
+			others = append(others, to)
+		}
+		w.beginCarrying(1)
+		w.weather.cut.part([]*machine{courier}, others)
+		w.runFor(4 * time.Second)
+		if courier.node.CutOff() {
+			w.failf("the story is stuck: the courier has lost its majorities")
+		}
+		w.weather.intercept = func(_ *machine, x *exchange) bool {
+			if isTrip(x) {
+				w.failf("a node that hears two partners of six has carried an offer")
+			}
+			return false
+		}
+		// A piece that goes to a leader across the cut is in doubt, which the witness that now leads cannot settle.
+		w.until("a write is saved", func() bool { return w.write(w.newClient(), w.spread()) == nil })
+		w.weather.intercept = nil
+		clear(w.weather.cut)
 	})
 }

@@ -92,10 +92,6 @@ func (m *machine) takeGather(x *exchange) {
 			x.concluded = open == 0
 			send(reply)
 		}
-		if m.node.CutOff() {
-			answer(gather.RefuseAsCutOff(item))
-			return
-		}
 		gatherer.Take(item, func(reply *protocol.GatherReply) {
 			if request := &item.Request; item.To != "" {
 				w.logf("%s carries %d bytes to %s for ticket %x: %+v", m, len(request.Batch), item.To, request.Ticket, *reply)
@@ -154,5 +150,6 @@ func (m *machine) openGatherer() {
 		task.Over(c)
 		w.after(0, func() { c.run(task, task.Life(), func() {}, func() {}) })
 	})
+	m.gatherer.IsCutOff = func() bool { return m.process == p && m.node.IsSidelined() }
 	m.gatherer.SetRoom(w.idle)
 }

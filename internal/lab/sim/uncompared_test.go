@@ -81,6 +81,24 @@ func TestARangeWithNoWholeKeeperStillTakesScatteredWrites(t *testing.T) {
 	})
 }
 
+// A witness that bridges a partition leads for as long as that lasts.
+func TestSmallPiecesKeepNoLargeOneWaitingForAWholeKeeper(t *testing.T) {
+	tellOfOneReading(t, declared.IDsPerFeeder, func(s *oneReading) {
+		whole := s.leaveNoWholeKeeper()
+		s.complain(s.write(s.sender, pollOfFeederA(3)))
+		for minute := time.Duration(4); minute < 8; minute++ {
+			s.complain(s.write(s.sender, []point{under(feederA, minute)}))
+			began := s.now
+			if s.complain(s.write(s.sender, pollOfFeederA(minute))); s.now > began+time.Second {
+				s.failf("a large write has waited again after a small one, for %v", s.now-began)
+			}
+		}
+		for _, m := range whole {
+			m.resume()
+		}
+	})
+}
+
 func TestTheLastWholeKeeperSettlesAPointInDoubtThoughItIsLeaving(t *testing.T) {
 	tellOfOneReading(t, declared.IDsPerFeeder, func(s *oneReading) {
 		last := s.leaveNoWholeKeeper()[0]

@@ -356,6 +356,19 @@ func (t *Table) Silence(name string) time.Duration {
 	return 0
 }
 
+// CountSilent returns how many nodes are watched, and how many of those have had such a Silence.
+func (t *Table) CountSilent(while time.Duration) (watched, silent int) {
+	for _, p := range t.sorted {
+		if !p.watched {
+			continue
+		}
+		if watched++; !p.answers && p.quiet >= while {
+			silent++
+		}
+	}
+	return watched, silent
+}
+
 // Unanswered returns how long this node has run since any other answered it.
 func (t *Table) Unanswered() time.Duration { return t.ran - t.answeredAt }
 

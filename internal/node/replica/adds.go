@@ -226,13 +226,14 @@ const (
 type adding struct {
 	// closings is nil until the first entry of the term is applied.
 	closings *ordering.Closings
-	// patientUntil is zero unless the latest adds had many series that only a passing cause held back.
+	// patientUntil ends the wait of the pieces that have many series to send back. No smaller piece shows that the cause has passed:
+	// in a partial partition a witness keeps the lead, and they would each wait anew.
 	patientUntil time.Duration
 }
 
 func (a *adding) waitsRatherThanSendBack(now time.Duration, series int) bool {
 	if series <= fewBack {
-		a.patientUntil = 0
+		return false
 	} else if a.patientUntil == 0 || now > a.patientUntil+patienceRenewed {
 		a.patientUntil = now + addsPatience
 	} else if now >= a.patientUntil {
