@@ -3,6 +3,7 @@ package client_test
 import (
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -37,6 +38,27 @@ func TestUniqueIDsAreRefusedJustIfAReadingHasTwoValues(t *testing.T) {
 				err := c.DeclareIDs(t.Context(), client.IDsUnique)
 				if want == "" && err != nil || want != "" && (!errors.Is(err, client.ErrInvalid) || !strings.Contains(err.Error(), want)) {
 					t.Errorf("got %v, want %q", err, want)
+				}
+			})
+		})
+	}
+}
+
+func TestUniqueIDsAreRefusedIfTheSecondValueIsNotFinite(t *testing.T) {
+	for name, values := range map[string][]float64{
+		"a leading NaN": {math.NaN(), 3}, "leading infinities": {math.Inf(1), math.Inf(-1), 3}, "only NaN": {math.NaN(), math.NaN()},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			onVirtualTime(t, func(t *testing.T) {
+				s, c := newDistrict(t, 0, 100*oneDay)
+				s.add("1", "8", s.begins, 1)
+				s.add("1", "8", s.begins.Add(time.Hour), 2)
+				for i, value := range values {
+					s.add("2", "8", s.begins.Add(time.Duration(i+1)*time.Hour), value)
+				}
+				if err := c.DeclareIDs(t.Context(), client.IDsUnique); !errors.Is(err, client.ErrInvalid) {
+					t.Errorf("got %v", err)
 				}
 			})
 		})

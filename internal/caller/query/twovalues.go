@@ -94,9 +94,24 @@ func (r *run) overlapsAmong(pairs []string) (overlaps [][]keys.Series, err error
 			times[d.Series] = times[d.Series].hull(stretch{d.Edges[0], d.Edges[0] + 1})
 		}
 	}
+	if err := first.End(); err != nil {
+		return nil, err
+	}
+	byStart := func(a, b keys.Series) int { return cmp.Compare(times[a].from, times[b].from) }
+	// That digest passes over values that are not finite. Those before a meter's earliest series can meet only others of their kind.
+	var before keys.Spans
+	for _, own := range lanes {
+		slices.SortFunc(own, byStart)
+		for _, series := range own[1:] {
+			before = append(before, keys.Span{Start: keys.First(series.Key()), End: keys.Key{Series: series.Key(), Time: times[series].from}})
+		}
+	}
+	if err := r.probe(before, func(series keys.Series, at int64, _ float64) { times[series] = times[series].hull(stretch{at, at + 1}) }); err != nil {
+		return nil, err
+	}
 	for _, id := range slices.SortedFunc(maps.Keys(lanes), compareSeries) {
 		own := lanes[id]
-		slices.SortFunc(own, func(a, b keys.Series) int { return cmp.Compare(times[a].from, times[b].from) })
+		slices.SortFunc(own, byStart)
 		for i := 1; i < len(own); i++ {
 			if times[own[i]].from < times[own[i-1]].to {
 				overlaps = append(overlaps, own)
@@ -104,7 +119,21 @@ func (r *run) overlapsAmong(pairs []string) (overlaps [][]keys.Series, err error
 			}
 		}
 	}
-	return overlaps, first.End()
+	return overlaps, nil
+}
+
+// probe visits the points in some spans, each of which lies within one series.
+func (r *run) probe(spans keys.Spans, visit func(series keys.Series, at int64, value float64)) error {
+	if len(spans) == 0 {
+		return nil
+	}
+	rows := r.readWhatIsLeft(settle.Probing(read.Request{From: keys.MinTime, To: keys.MaxTime}, spans))
+	for rows.Next() {
+		for _, row := range rows.Digested().Rows {
+			visit(rows.Digested().Series, row.Start, row.First)
+		}
+	}
+	return rows.End()
 }
 
 // seriesDay is the keys of a series in one day, and how many points it has there.
@@ -155,17 +184,14 @@ func (r *run) compareProbes(probes keys.Spans) (found []TwoValues, err error) {
 		feeder string
 		bits   uint64
 	}
-	first, rows := map[settle.Reading]held{}, r.readWhatIsLeft(settle.Probing(read.Request{From: keys.MinTime, To: keys.MaxTime}, probes))
-	for rows.Next() {
-		d := rows.Digested()
-		for _, row := range d.Rows {
-			reading, bits := settle.Reading{Meter: d.Meter, Channel: d.Channel, Time: row.Start}, math.Float64bits(row.First)
-			if other, met := first[reading]; !met {
-				first[reading] = held{d.Feeder, bits}
-			} else if other.bits != bits {
-				found = append(found, TwoValues{reading, [2]string{other.feeder, d.Feeder}})
-			}
+	first := map[settle.Reading]held{}
+	err = r.probe(probes, func(series keys.Series, at int64, value float64) {
+		reading, bits := settle.Reading{Meter: series.Meter, Channel: series.Channel, Time: at}, math.Float64bits(value)
+		if other, met := first[reading]; !met {
+			first[reading] = held{series.Feeder, bits}
+		} else if other.bits != bits {
+			found = append(found, TwoValues{reading, [2]string{other.feeder, series.Feeder}})
 		}
-	}
-	return found, rows.End()
+	})
+	return found, err
 }

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -74,7 +73,7 @@ func withdrawTwins(t *testing.T, ids declared.IDs, second string) {
 			}, func() { then(err) })
 		}))
 		if outcome == nil && slices.Contains(answer, reading{unnamed, 0}) {
-			return fmt.Errorf("the write is acknowledged, and the empty feeder has its older value: %v", answer)
+			w.failf("the write is acknowledged, and the empty feeder has its older value: %v", answer)
 		}
 		return nil
 	}))
