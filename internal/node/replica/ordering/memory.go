@@ -111,7 +111,7 @@ func (t *Trail) meetsBlur(p *Piece) bool {
 func (t *Trail) blurForgotten() {
 	for len(t.steps) > 0 && t.steps[0].series == nil && t.steps[0].points == nil {
 		s := takeFirst(&t.steps)
-		next := blur{mark: s.mark, times: s.timeSpan, newest: s.timeSpan.newest, openUntil: s.at + blurFor}
+		next := blur{mark: s.mark, times: s.timeSpan, newest: s.newest, openUntil: s.at + blurFor}
 		if s.bringsMeters {
 			next.metersBrought = s.mark
 		}
