@@ -151,7 +151,7 @@ The sections above mended four tests of `client` one by one, for the same cause.
 | The stage of deadlines | They would run in series, and not under the race detector. |
 | Pipes and `testing/synctest` for all | Chosen. Three tests of TLS stay on sockets: two with five minutes of patience, and one among the deadlines. |
 
-Six failed at first. Three or more of them read the clock before it had been moved from the year 2000, which `onVirtualTime` now does first. The others needed an answer to be later than its question, so a call takes 100 µs.
+Six failed at first, and two changes together mended them. `onVirtualTime` moves the clock on from the year 2000 before the test reads it, and a call takes 100 µs, so that an answer is later than its question.
 With the renewal of a write's deadline taken out, the test above fails. With the waits of `forget` taken out, three others do.
 
 To look for more, we froze each test process for up to half a second, on average four times a second of its running, on two cores that were full:

@@ -78,8 +78,9 @@ func (c *Client) ForgetNodes(ctx context.Context, options ForgetOptions) (forgot
 	repeating, stop := context.WithTimeout(ctx, lossPatience)
 	var repeater sync.WaitGroup
 	repeater.Go(func() { c.repeatOrder(repeating, order) })
+	names, ordered := slices.Compact(slices.Sorted(slices.Values(slices.Concat(options.Names, forgotten)))), time.Now()
 	err = persist(ctx, func() error {
-		if err := c.refoundLostRanges(ctx, slices.Concat(options.Names, forgotten)); err != nil {
+		if err := c.refoundLostRanges(ctx, names, ordered); err != nil {
 			return err
 		}
 		return c.mendDirectory(ctx, nodes)

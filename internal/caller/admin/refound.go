@@ -7,10 +7,12 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"meterline/internal/caller/remote"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/lineage"
+	"meterline/internal/points/keys"
 	"meterline/internal/wire/protocol"
 )
 
@@ -18,8 +20,8 @@ import (
 // It fails while there are any, so the caller repeats it.
 //
 // Every seat's node must answer. No survivor is left to tell a silent one of the loss, so those could later serve the range among themselves.
-func (c *Client) refoundLostRanges(ctx context.Context, names []string) (unfinished error) {
-	nodes, err := c.roster(ctx, protocol.RosterRequest{Extents: true})
+func (c *Client) refoundLostRanges(ctx context.Context, names []string, ordered time.Time) (unfinished error) {
+	nodes, err := c.roster(ctx, protocol.RosterRequest{Extents: true, Silent: true})
 	if err != nil {
 		return err
 	}
@@ -30,11 +32,17 @@ func (c *Client) refoundLostRanges(ctx context.Context, names []string) (unfinis
 			lost = c.lastRouteAt(ctx, gap, slices.Collect(maps.Keys(nodes)))
 		}
 		if lost == nil || !slices.ContainsFunc(lost.Seats, func(seat cluster.Seat) bool { return slices.Contains(names, seat.Node.Name) }) {
-			continue
+			if len(hosts) == 0 || len(names) < cluster.Voters {
+				continue
+			} else if time.Since(ordered) < routesReturnWithin {
+				unfinished = cmp.Or[error](unfinished, remote.Unavailable(fmt.Sprintf("no node has a log of %s, or knows which nodes had", gap.Span)))
+				continue
+			}
+			lost = c.unknownRangeAt(ctx, gap, nodes, names)
 		}
 		if silent := nodes.silentIn(lost); len(silent) > 0 {
-			unfinished = remote.Unavailable(fmt.Sprintf("range %s cannot be given up while %s may still hold it; start them with their data, "+
-				"or wipe their disks and start nodes of those names with empty folders, on any machines", lost.ID, strings.Join(silent, ", ")))
+			unfinished = remote.Unavailable(fmt.Sprintf("%s cannot be given up while %s may still hold it; start them with their data, "+
+				"or wipe their disks and start nodes of those names with empty folders, on any machines", nameOfLost(lost), strings.Join(silent, ", ")))
 			continue
 		}
 		request := &protocol.ForgetRequest{Refound: new(gap.Refounding(&lost.Descriptor))}
@@ -52,9 +60,50 @@ func (c *Client) refoundLostRanges(ctx context.Context, names []string) (unfinis
 		if err := tell(ctx, c, protocol.MethodForget, requests); err != nil {
 			return err
 		}
-		unfinished = cmp.Or[error](unfinished, remote.Unavailable(fmt.Sprintf("range %s has no log left, and range %s must be up to replace it", lost.ID, cmp.Or(gap.Sponsor.Range, lost.ID))))
+		unfinished = cmp.Or[error](unfinished, remote.Unavailable(fmt.Sprintf("%s has no log left, and range %s must be up to replace it", nameOfLost(lost), cmp.Or(gap.Sponsor.Range, lost.ID))))
 	}
 	return unfinished
+}
+
+// routesReturnWithin outlasts the time that the tree takes to heal after a blackout, and so to lead to every node that runs.
+const routesReturnWithin = 15 * time.Second
+
+// unknownRangeAt stands for the ranges of a gap whose routes are lost too. Nodes save routes only now and then, and not all of them, so a blackout can take those.
+// It has no id, and a seat on each node that may have held any of the keys: the named, the silent, and those of every route that overlaps them.
+func (c *Client) unknownRangeAt(ctx context.Context, gap protocol.Gap, nodes roster, names []string) *cluster.Route {
+	lost := &cluster.Route{Descriptor: cluster.Descriptor{Span: gap.Span, Epoch: gap.Sponsor.Epoch}}
+	if points := keys.Space(keys.SpacePoints).Start; gap.Span.Start.Less(points) && points.Less(gap.Span.End) {
+		lost.Span.End = points
+	}
+	if gap.Span.Start == keys.Everything.Start {
+		lost.Level = cluster.RootLevel
+	}
+	holders := slices.AppendSeq(slices.Clone(names), maps.Keys(nodes.passedOver()))
+	for addr, reply := range nodes {
+		for _, seat := range reply.Seats {
+			holders = append(holders, seat.Node.Name)
+		}
+		for _, route := range c.routesFrom(ctx, addr, lost.Span) {
+			if route.Span.Overlaps(lost.Span) {
+				lost.Epoch = max(lost.Epoch, route.Epoch)
+				for _, seat := range route.Seats {
+					holders = append(holders, seat.Node.Name)
+				}
+			}
+		}
+	}
+	slices.Sort(holders)
+	for _, name := range slices.Compact(holders) {
+		lost.Seats = append(lost.Seats, cluster.Seat{Node: cluster.Node{Name: name}})
+	}
+	return lost
+}
+
+func nameOfLost(r *cluster.Route) string {
+	if r.ID == 0 {
+		return "the range of " + r.Span.String()
+	}
+	return "range " + r.ID.String()
 }
 
 // chooseFounder gives an order that has no sponsor the lost range's nodes, which have all answered.
@@ -116,15 +165,20 @@ func (r roster) silentIn(lost *cluster.Route) (names []string) {
 // lastRouteAt returns the newest route that the given nodes have to the range at the start of a gap, or nil.
 func (c *Client) lastRouteAt(ctx context.Context, gap protocol.Gap, addrs []string) (last *cluster.Route) {
 	for _, addr := range addrs {
-		var reply protocol.LocateReply
-		if c.remote.Ask(ctx, addr, remote.QuickAnswer, protocol.MethodLocate, &protocol.LocateRequest{Key: gap.Span.Start}, &reply) != nil {
-			continue
-		}
-		for _, route := range reply.Routes {
+		for _, route := range c.routesFrom(ctx, addr, gap.Span) {
 			if route.Span.Start == gap.Span.Start && (last == nil || route.Generation() > last.Generation()) {
 				last = &route
 			}
 		}
 	}
 	return last
+}
+
+// routesFrom returns what a node knows of the ranges in and around a span, or nothing if it does not answer.
+func (c *Client) routesFrom(ctx context.Context, addr string, span keys.Span) []cluster.Route {
+	var reply protocol.LocateReply
+	if c.remote.Ask(ctx, addr, remote.QuickAnswer, protocol.MethodLocate, &protocol.LocateRequest{Key: span.Start, Until: span.End}, &reply) != nil {
+		return nil
+	}
+	return append(reply.Routes, reply.Between...)
 }

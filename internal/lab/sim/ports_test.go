@@ -230,6 +230,13 @@ func (p *port) take(x *exchange) {
 		m.decode(x, &request)
 		m.w.finishOrdered = true
 		onLoop(func() { x.answer(new(m.node.FinishUpgrade(&request))) })
+	case protocol.MethodForget:
+		var request protocol.ForgetRequest
+		m.decode(x, &request)
+		onLoop(func() {
+			m.node.Forget(m.clock(), &request)
+			x.answer(new(protocol.Fault))
+		})
 	case protocol.MethodResent:
 		var request protocol.ResentRequest
 		m.decode(x, &request)
