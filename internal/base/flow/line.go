@@ -34,6 +34,7 @@ type lane struct {
 	part          uint64
 	held          int
 	express, line list
+	tailback
 }
 
 func (l *lane) waiting() int { return l.express.size + l.line.size }
@@ -116,17 +117,19 @@ func (w *Window) next(now time.Duration) (best *Ticket) {
 		if s.waiting == 0 {
 			continue
 		}
-		if t := s.next(now); best == nil || s.held < best.lane.sender.held || s.held == best.lane.sender.held && t.since < best.since {
+		if t := w.nextOf(now, s); t == nil {
+			continue
+		} else if best == nil || s.held < best.lane.sender.held || s.held == best.lane.sender.held && t.since < best.since {
 			best = t
 		}
 	}
 	return best
 }
 
-func (s *sender) next(now time.Duration) (best *Ticket) {
+func (w *Window) nextOf(now time.Duration, s *sender) (best *Ticket) {
 	for _, l := range s.lanes {
 		switch t := l.first(); {
-		case t == nil:
+		case t == nil || w.isFull(now, l):
 		case best == nil:
 			best = t
 		case now < s.floodedUntil && l.held != best.lane.held:

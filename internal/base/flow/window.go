@@ -27,7 +27,8 @@ type Window struct {
 	// out has the tickets that hold places, oldest first.
 	out     list
 	senders []*sender
-	waiting int
+	// waiting counts the tickets in its lines, and queued those with places that stand in a further one.
+	waiting, queued int
 	// pace is that of the lines, apart from the express ones.
 	pace meter
 	// usual is how long a place is needed for.
@@ -71,6 +72,7 @@ type Ticket struct {
 	// since is when it joined its list.
 	since                               time.Duration
 	granted, passedOver, renewed, stuck bool
+	queued                              bool
 	lane                                *lane
 	list                                *list
 	prev, next                          *Ticket
@@ -96,9 +98,11 @@ func (w *Window) Enter(now time.Duration, t *Ticket) bool {
 		w.heardAt = now // nothing was owed
 	}
 	w.Advance(now)
-	t.since, t.lane = now, w.laneOf(t.Lane)
+	if t.since, t.lane = now, w.laneOf(t.Lane); t.lane.held == 0 {
+		t.lane.tailback = tailback{}
+	}
 	switch {
-	case float64(w.out.size) < w.width || w.hasRoomBeside(now, t):
+	case !w.isFull(now, t.lane) && (float64(w.out.size) < w.width || w.hasRoomBeside(now, t)):
 		w.pace.add(now, 1) // with no line, all that is served shows how fast one would move
 		w.place(now, t)
 	case t.Stage == Owed:
@@ -120,6 +124,9 @@ func (w *Window) lineUp(now time.Duration, t *Ticket) bool {
 		s.floodedUntil = now + Memory
 	}
 	flooded, room := s.behind > 0 && now < s.floodedUntil, max(int(w.width)/max(lanes, 1), 1)
+	if w.isFull(now, l) {
+		room = min(room, l.most)
+	}
 	if short := min(int(w.width), ShortLine); t.Hurried && s.waiting >= short && l.waiting() >= max(short/max(lanes, 1), 1) {
 		return false
 	}
@@ -128,7 +135,7 @@ func (w *Window) lineUp(now time.Duration, t *Ticket) bool {
 		return true
 	}
 	// A burst needs a moment to show its pace. With no answers at all the line stands for an outage, which work should wait out.
-	judged := s.behind > cmp.Or(w.Line, Few) && !w.Silent(now) && !w.isOpening(now) && (flooded || now-s.grewAt < Silence && now-oldest.since > Silence)
+	judged := s.behind > cmp.Or(w.Line, Few) && !w.Silent(now) && (w.queued > 0 || !w.isOpening(now)) && (flooded || now-s.grewAt < Silence && now-oldest.since > Silence)
 	if t.passedOver = flooded; judged && w.pace.timeFor(float64(min(l.line.size*lanes, s.behind))) > (t.Deadline-now)/3*2 {
 		t.passedOver, s.grewAt = true, now
 		return false
@@ -157,6 +164,7 @@ func (w *Window) Congested(now time.Duration) bool {
 // Leave gives up a place, or the wait for one. It may be repeated.
 func (w *Window) Leave(now time.Duration, t *Ticket) {
 	if t.list != nil {
+		w.left(t)
 		w.remove(t)
 		w.Advance(now)
 	}
@@ -179,6 +187,10 @@ func (w *Window) Renew(now time.Duration, t *Ticket) {
 // place when it has been silent for longer than others are: one that waits for a dead range must not keep others out.
 func (w *Window) Advance(now time.Duration) {
 	for t := w.out.first; t != nil && (now-t.since > Memory || now-t.since > max(Silence, 2*w.usual) && t.since < w.overtakenFrom); t = w.out.first {
+		if t.queued {
+			w.Renew(now, t)
+			continue
+		}
 		w.remove(t)
 		if t.stuck = t.since < w.overtakenFrom; w.Elastic && t.Stuck() && w.waiting > 0 {
 			w.width++
@@ -186,6 +198,9 @@ func (w *Window) Advance(now time.Duration) {
 	}
 	for w.waiting > 0 && float64(w.out.size) < w.width {
 		t := w.next(now)
+		if t == nil {
+			return
+		}
 		express := t.isExpress()
 		// One that is nearly out of time would only waste its place, so it waits for its end.
 		if w.remove(t); t.Deadline-now <= min(max(Late, 2*w.usual), (t.Deadline-t.since)/2) {

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"slices"
 	"time"
 
 	"meterline/internal/base/flow"
@@ -30,6 +31,8 @@ type entrance struct {
 	renewed bool
 	// unheard counts its calls that have had no answer.
 	unheard int
+	// queued has the calls of a write that have had to stand in line.
+	queued []*Call
 	// It came at cameAt, and its age counts from admittedAt.
 	cameAt, admittedAt time.Duration
 	// inLine is the longest that an answered call had to wait here, and onTheWay the least that one was held up after that.
@@ -56,6 +59,7 @@ func (e *Env) Admit(gate *flow.Window, deadline time.Duration, lane func() uint6
 	r.mu.Lock()
 	defer r.unlock(e.Now)
 	// Those who hold places see to it that they lose them. The many who wait look seldom, in case nobody steps those.
+	in.reportQueued(e.Now)
 	if gate.Advance(e.Now); e.Admitted {
 		e.passed = in.gate == nil
 		return true, false
@@ -141,6 +145,15 @@ func (in *entrance) reportPassedOver(now time.Duration) {
 	} else if in.gate != nil {
 		in.gate.HeldUp(now, in.admittedAt)
 	}
+}
+
+// reportQueued tells the gate whether a write stands in line for a node that is answering. One that waits for a silent node must lose its place.
+func (in *entrance) reportQueued(now time.Duration) {
+	if len(in.queued) == 0 || in.gate == nil {
+		return
+	}
+	in.queued = slices.DeleteFunc(in.queued, func(c *Call) bool { return c.heard || c.ticket.Granted() })
+	in.gate.Queued(now, &in.ticket, slices.ContainsFunc(in.queued, func(c *Call) bool { return !c.window().Silent(now) }))
 }
 
 func (in *entrance) renew(now time.Duration) {

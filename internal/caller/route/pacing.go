@@ -42,6 +42,7 @@ func (r *Router) unlock(now time.Duration) {
 	for i, call := range granted {
 		call.SentAt = call.takeTurn(now)
 		waits[i] = call.SentAt - now
+		call.env.entrance.reportQueued(now)
 	}
 	r.mu.Unlock()
 	for i, call := range granted {
@@ -77,6 +78,9 @@ func (e *Env) enter(call *Call) bool {
 		call.ticket.Wake()
 	} else if call.ticket.Granted() {
 		call.SentAt = call.takeTurn(e.Now)
+	} else if in := &e.entrance; call.Method == protocol.MethodWrite && in.gate != nil {
+		in.queued = append(in.queued, call)
+		in.reportQueued(e.Now)
 	}
 	switch in := &e.entrance; {
 	case in.gate == nil && in.outer == nil:
@@ -210,6 +214,7 @@ func (c *Call) settle(now time.Duration) {
 	c.heard = true
 	c.window().Leave(now, &c.ticket)
 	in := &c.env.entrance
+	in.reportQueued(now)
 	if in.unheard--; in.unheard == 0 && in.onTheWay > 0 && !in.passedOver && !c.ofWrite {
 		in.report(now)
 		in.pass(now)
