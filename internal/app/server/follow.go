@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"meterline/internal/base/admission"
+	"meterline/internal/base/flow"
 	"meterline/internal/node"
 	"meterline/internal/wire/protocol"
 	"meterline/internal/wire/transport"
@@ -25,7 +26,7 @@ func newFollowing(r *runner, reply *transport.Reply) (*following, error) {
 
 func (f *following) begin(now time.Duration) {
 	r := f.runner
-	if f.began = now; !r.throng.Meet(now, f.reply.Host()) && !f.request.Crowded && !r.gate.Load(f.reply.Class).Congested {
+	if f.began = now; !r.throng.Meet(now, f.reply.Host()) && !f.request.Crowded && !r.checksWait() {
 		f.check(now)
 		return
 	}
@@ -40,6 +41,11 @@ func (f *following) begin(now time.Duration) {
 	}
 }
 
+// checksWait reports whether such calls wait for a core. Slight ones go as small scans do.
+func (r *runner) checksWait() bool {
+	return r.gate.Load(flow.Check).Congested || r.gate.Load(flow.Small).Congested
+}
+
 func (r *runner) checkCrowd(now time.Duration) {
 	for _, f := range r.crowd.Release(now) {
 		f.check(now)
@@ -52,7 +58,7 @@ func (f *following) check(now time.Duration) {
 		if f.checked = checked; checked.Slight() {
 			r.followUps.slight = append(r.followUps.slight, f)
 		} else {
-			r.followUps.run(f.reply.Class, f)
+			r.followUps.run(flow.Check, f)
 		}
 	})
 }
@@ -60,7 +66,7 @@ func (f *following) check(now time.Duration) {
 // Run implements admission.Job.
 func (f *following) Run(turn *admission.Turn) {
 	r, reply := f.runner, f.reply
-	if reply.DeferIfFull(func() { r.gate.Go(reply.Class, f) }) {
+	if reply.DeferIfFull(func() { r.gate.Go(flow.Check, f) }) {
 		return
 	}
 	defer turn.FlushSoon(reply.Flusher())
@@ -72,7 +78,7 @@ func (f *following) Run(turn *admission.Turn) {
 		return
 	}
 	defer r.calls.RUnlock()
-	reply.Congested = r.gate.Load(reply.Class).Congested
+	reply.Congested = r.checksWait()
 	f.checked.Yield = turn.Yield
 	if hold := func() <-chan struct{} { return f.checked.Hold(turn.Aside) }; hold() != nil {
 		turn.Aside(func() { awaitPayment(hold, node.FollowDebtPatience, reply) })

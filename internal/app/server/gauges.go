@@ -56,10 +56,9 @@ func (r *runner) gauge(ctx context.Context) error {
 
 // spaceReads sets how often clients may read. It counts the times that it has found them kept waiting, which the balancer takes for refusals.
 func (r *runner) spaceReads(now time.Duration, cores int, idle float64) int64 {
-	small := r.gate.Load(flow.Small)
 	r.crowd.SetRoom(cores, idle)
-	r.spacing.Store(r.throng.Gauge(now, cores, idle, small.Congested || r.gate.Load(flow.Scan).Congested))
-	if r.spacing.Load() || small.RetryAfter > 0 {
+	r.spacing.Store(r.throng.Gauge(now, cores, idle, r.checksWait() || r.gate.Load(flow.Scan).Congested))
+	if r.spacing.Load() || max(r.gate.Load(flow.Small).RetryAfter, r.gate.Load(flow.Check).RetryAfter) > 0 {
 		r.pressed++
 	}
 	return r.pressed

@@ -25,17 +25,19 @@ const (
 	Bulk
 	// Handshake opens a client's connection.
 	Handshake
+	// Check brings many of a client's copies up to date. None is refused, so scans would be in its place if they shared its queue.
+	Check
 	// Classes is how many there are.
 	Classes
 )
 
-var classNames = [Classes]string{"write", "small", "scan", "bulk", "handshake"}
+var classNames = [Classes]string{"write", "small", "scan", "bulk", "handshake", "check"}
 
 func (c Class) String() string { return classNames[c] }
 
 // shares are the classes' parts of a node's cores, when all want more. Writes go first: one that fails comes again, and a query that
 // fails does not. Reads keep a sixth, so that a flood of writes slows them and does not stop them.
-var shares = [Classes]time.Duration{Write: 64, Small: 8, Scan: 4, Bulk: 1, Handshake: 8}
+var shares = [Classes]time.Duration{Write: 64, Small: 8, Scan: 4, Bulk: 1, Handshake: 8, Check: 8}
 
 const (
 	// QueueTarget is how long work may wait for a core before its clients are asked to slow down. At twice that, more is refused.

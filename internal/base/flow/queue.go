@@ -34,7 +34,7 @@ func (q *Queue[T]) Load(now time.Duration, c Class) Load {
 		return Load{}
 	}
 	load := loadOf(now-k.jobs[k.first].since, QueueTarget)
-	if c == Write && len(k.jobs)-k.first <= Few && max(q.Load(now, Small).RetryAfter, q.Load(now, Scan).RetryAfter) > 0 {
+	if c == Write && len(k.jobs)-k.first <= Few && max(q.Load(now, Small).RetryAfter, q.Load(now, Scan).RetryAfter, q.Load(now, Check).RetryAfter) > 0 {
 		return Load{Congested: load.Congested}
 	}
 	return load
