@@ -203,7 +203,7 @@ func (t *Turn) take(untilPoll time.Duration) {
 		g.mu.Unlock()
 	} else {
 		granted, since, written := make(chan struct{}), g.now(), g.written.Load()
-		g.queue.Push(since, t.class, waiter{granted: granted})
+		g.queue.Resume(since, t.class, waiter{granted: granted})
 		g.mu.Unlock()
 		if <-granted; t.pass != nil {
 			t.pass.waitedForCore(g.now()-since, time.Duration(g.written.Load()-written)/time.Duration(g.cores))

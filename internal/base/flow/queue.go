@@ -84,6 +84,16 @@ func (q *Queue[T]) Push(now time.Duration, c Class, work T) {
 	q.size++
 }
 
+// Resume adds work that has had a core, and given way. A check goes on before later ones, since it is of no use until it ends:
+// if they took turns, each would take as long as all. Other work goes last, so that short answers pass long ones.
+func (q *Queue[T]) Resume(now time.Duration, c Class, work T) {
+	q.Push(now, c, work)
+	if waiting := q.classes[c].jobs[q.classes[c].first:]; c == Check {
+		copy(waiting[1:], waiting)
+		waiting[0].work = work
+	}
+}
+
 // Pop returns the work to do next. The caller reports the time that it took to Charge.
 func (q *Queue[T]) Pop() (work T, c Class, ok bool) {
 	for i := range Classes {

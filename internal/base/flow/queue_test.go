@@ -39,3 +39,17 @@ func TestWritesGoFirstAndLeaveReadsAShare(t *testing.T) {
 		t.Errorf("writes had %d of 1,000 turns", writes)
 	}
 }
+
+func TestACheckThatGivesWayGoesOnBeforeLaterOnes(t *testing.T) {
+	for class, want := range map[Class]string{Check: "begun", Scan: "later"} {
+		var q Queue[string]
+		q.Push(0, class, "later")
+		q.Resume(time.Second, class, "begun")
+		if !q.Load(time.Second, class).Congested {
+			t.Errorf("%s: the wait of the later one is forgotten", class)
+		}
+		if got, _, _ := q.Pop(); got != want {
+			t.Errorf("%s: the %s one went first", class, got)
+		}
+	}
+}

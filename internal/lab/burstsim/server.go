@@ -42,9 +42,13 @@ func (w *world) newServer(number int) *server {
 
 func (s *server) gauge(idle float64) {
 	s.crowd.SetRoom(s.ServerCores, idle)
-	s.spacing = s.throng.Gauge(s.now, s.ServerCores, idle, s.queue.Load(s.now, flow.Small).Congested || s.queue.Load(s.now, flow.Scan).Congested)
+	s.spacing = s.throng.Gauge(s.now, s.ServerCores, idle, s.checksWait() || s.queue.Load(s.now, flow.Scan).Congested)
 	before := s.busy
 	s.after(gaugeEvery, func() { s.gauge((idle + max(1-float64(s.busy-before)/float64(gaugeEvery), 0)) / 2) })
+}
+
+func (s *server) checksWait() bool {
+	return s.queue.Load(s.now, flow.Check).Congested || s.queue.Load(s.now, flow.Small).Congested
 }
 
 func (s *server) serve(x *stream) {
@@ -99,13 +103,13 @@ func (s *server) follow(x *stream, request *protocol.FollowRequest) {
 			}
 			s.check(ask.Range, func() {
 				if left--; left == 0 {
-					s.work(flow.Small, cost, func() { x.answer(routetest.Encode(&reply), 0, s.queue.Load(s.now, flow.Small).Congested) })
+					s.work(flow.Check, cost, func() { x.answer(routetest.Encode(&reply), 0, s.checksWait()) })
 				}
 			})
 		}
 	}
 	var first bool
-	if !s.throng.Meet(s.now, x.client) && !request.Crowded && !s.queue.Load(s.now, flow.Small).Congested {
+	if !s.throng.Meet(s.now, x.client) && !request.Crowded && !s.checksWait() {
 		check()
 	} else if x.pause, first = s.crowd.Join(s.now, check); first {
 		s.after(s.crowd.ReleaseAt()-s.now, func() {
