@@ -25,7 +25,7 @@ const (
 	Bulk
 	// Handshake opens a client's connection.
 	Handshake
-	// Check brings many of a client's copies up to date. None is refused, so scans would be in its place if they shared its queue.
+	// Check brings many of a client's copies up to date. None is refused, so in a shared queue their backlog would get scans refused.
 	Check
 	// Classes is how many there are.
 	Classes
@@ -36,7 +36,7 @@ var classNames = [Classes]string{"write", "small", "scan", "bulk", "handshake", 
 func (c Class) String() string { return classNames[c] }
 
 // shares are the classes' parts of a node's cores, when all want more. Writes go first: one that fails comes again, and a query that
-// fails does not. Reads keep a sixth, so that a flood of writes slows them and does not stop them.
+// fails does not. Scans keep a sixth, so that a flood of writes slows them and does not stop them.
 var shares = [Classes]time.Duration{Write: 64, Small: 8, Scan: 4, Bulk: 1, Handshake: 8, Check: 16}
 
 const (

@@ -11,7 +11,7 @@ const ms = time.Millisecond
 
 func TestBusyClassesShareByTimeUsed(t *testing.T) {
 	var q Queue[time.Duration]
-	costs := [Classes]time.Duration{Write: ms, Small: ms / 50, Scan: 3 * ms, Bulk: ms, Handshake: 2 * ms}
+	costs := [Classes]time.Duration{Write: ms, Small: ms / 50, Scan: 3 * ms, Bulk: ms, Handshake: 2 * ms, Check: ms}
 	for c, cost := range costs {
 		q.Push(0, Class(c), cost)
 	}

@@ -70,12 +70,11 @@ type Ticket struct {
 	Wake func()
 
 	// since is when it joined its list.
-	since                               time.Duration
-	granted, passedOver, renewed, stuck bool
-	queued                              bool
-	lane                                *lane
-	list                                *list
-	prev, next                          *Ticket
+	since                                       time.Duration
+	granted, passedOver, renewed, stuck, queued bool
+	lane                                        *lane
+	list                                        *list
+	prev, next                                  *Ticket
 }
 
 // Granted reports whether the ticket has had its place.
@@ -134,7 +133,7 @@ func (w *Window) lineUp(now time.Duration, t *Ticket) bool {
 		w.join(&l.express, t, l.express.last)
 		return true
 	}
-	// A burst needs a moment to show its pace. With no answers at all the line stands for an outage, which work should wait out.
+	// A wider window would only lengthen a tailback. A burst needs a moment to show its pace. With no answers at all the line stands for an outage, which work should wait out.
 	judged := s.behind > cmp.Or(w.Line, Few) && !w.Silent(now) && (w.queued > 0 || !w.isOpening(now)) && (flooded || now-s.grewAt < Silence && now-oldest.since > Silence)
 	if t.passedOver = flooded; judged && w.pace.timeFor(float64(min(l.line.size*lanes, s.behind))) > (t.Deadline-now)/3*2 {
 		t.passedOver, s.grewAt = true, now
