@@ -13,4 +13,4 @@ Each drop was also a checkpoint, whose snapshot stayed until the floor passed it
 
 **Tests.** `TestAnEntryOfManySpansIsOneDeletion` and `TestAFloorThatStandsStillKeepsFewSnapshots`.
 
-**Left open.** Beside a hole no deletion retires, so nothing bounds the spans that wait, and a manifest with over 1,048,576 cannot be read. Each new view still costs layers times entries.
+**Left open.** Beside a hole no deletion retires, so nothing bounds the spans that wait. A manifest with over 1,048,576 of them [could not be read](long-manifest-is-damaged.md). Each new view still costs layers times entries.

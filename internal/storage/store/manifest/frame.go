@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 
+	"github.com/tinylib/msgp/msgp"
+
 	"meterline/internal/base/format"
 )
 
@@ -80,7 +82,7 @@ func replay(file []byte, apply func(*Edit)) (unsure []placed, damaged bool, err 
 		sequence := order.Uint64(frame[16:])
 		if sequence >= next {
 			var edit Edit
-			if _, err := edit.UnmarshalMsg(frame[headerSize:]); err != nil || sequence > next {
+			if err := edit.decode(frame[headerSize:]); err != nil || sequence > next {
 				return nil, true, nil
 			}
 			edit.Anew = v < firstToDropNames
@@ -91,4 +93,14 @@ func replay(file []byte, apply func(*Edit)) (unsure []placed, damaged bool, err 
 			unsure = append(unsure, placed{frame, offset})
 		}
 	}
+}
+
+// decode sets no limit on lists, since nothing bounds the deletions that wait beside a hole.
+// It first sees that all their elements are there, so that a false length allocates nothing.
+func (e *Edit) decode(data []byte) error {
+	_, err := msgp.Skip(data)
+	if err == nil {
+		_, err = e.UnmarshalMsg(data)
+	}
+	return err
 }

@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"errors"
 	"hash/crc32"
+	"math"
 	"math/rand/v2"
 	"os"
 	"reflect"
 	"slices"
 	"testing"
+
+	"github.com/tinylib/msgp/msgp"
 
 	"meterline/internal/base/format"
 	"meterline/internal/cluster"
@@ -65,6 +68,23 @@ func TestAFinishedDeleteLeavesNoNameInTheFile(t *testing.T) {
 		if must(t, err); bytes.Contains(file, []byte("dialysis")) || len(open(t, disk).Stores()) != len(last.Stores) {
 			t.Errorf("%s: the file has %q", name, bytes.Trim(file, "\x00"))
 		}
+	}
+}
+
+// Beside a hole no deletion retires, and each span of one is a record.
+func TestAStoreWithOverAMillionDeletionsIsReadBack(t *testing.T) {
+	const spans = 1<<20 + 1
+	disk := vfs.NewMemory()
+	must(t, open(t, disk).Commit(&Edit{Stores: []Store{{ID: 1, Deletions: make([]Deletion, spans)}}}))
+	if m := open(t, disk); m.Damaged() || len(m.Stores()) != 1 || len(m.Stores()[0].Deletions) != spans {
+		t.Errorf("it has %d stores; damaged: %v", len(m.Stores()), m.Damaged())
+	}
+}
+
+func TestAFalseLengthAllocatesNothing(t *testing.T) {
+	data := msgp.AppendArrayHeader(msgp.AppendString(msgp.AppendMapHeader(nil, 1), "stores"), math.MaxUint32)
+	if edit := new(Edit); edit.decode(data) == nil || cap(edit.Stores) > 0 {
+		t.Errorf("it has room for %d stores", cap(edit.Stores))
 	}
 }
 

@@ -11,7 +11,6 @@ import (
 //go:generate go tool msgp -io=false -tests=false
 //msgp:tuple Deletion
 //msgp:vartuple Layer Hole Outline
-//msgp:limit arrays:1048576
 
 // Edit is one atomic change: first the drops, then the stores.
 type Edit struct {

@@ -9,11 +9,6 @@ import (
 	"github.com/tinylib/msgp/msgp"
 )
 
-// Size limits for msgp deserialization
-const (
-	z89264a71limitArrays = 1048576
-)
-
 // MarshalMsg implements msgp.Marshaler
 func (z *Deletion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
@@ -118,10 +113,6 @@ func (z *Edit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Dropped")
 				return
 			}
-			if zb0002 > z89264a71limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
 			if cap(z.Dropped) >= int(zb0002) {
 				z.Dropped = (z.Dropped)[:zb0002]
 			} else {
@@ -139,10 +130,6 @@ func (z *Edit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Stores")
-				return
-			}
-			if zb0003 > z89264a71limitArrays {
-				err = msgp.ErrLimitExceeded
 				return
 			}
 			if cap(z.Stores) >= int(zb0003) {
@@ -497,10 +484,6 @@ func (z *Outlines) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0002 > z89264a71limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
 	if cap((*z)) >= int(zb0002) {
 		(*z) = (*z)[:zb0002]
 	} else {
@@ -728,10 +711,6 @@ func (z *plainStore) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Layers")
 				return
 			}
-			if zb0002 > z89264a71limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
 			if cap(z.Layers) >= int(zb0002) {
 				z.Layers = (z.Layers)[:zb0002]
 			} else {
@@ -749,10 +728,6 @@ func (z *plainStore) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Holes")
-				return
-			}
-			if zb0003 > z89264a71limitArrays {
-				err = msgp.ErrLimitExceeded
 				return
 			}
 			if cap(z.Holes) >= int(zb0003) {
@@ -774,10 +749,6 @@ func (z *plainStore) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Doubted")
 				return
 			}
-			if zb0004 > z89264a71limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
 			if cap(z.Doubted) >= int(zb0004) {
 				z.Doubted = (z.Doubted)[:zb0004]
 			} else {
@@ -795,10 +766,6 @@ func (z *plainStore) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Deletions")
-				return
-			}
-			if zb0005 > z89264a71limitArrays {
-				err = msgp.ErrLimitExceeded
 				return
 			}
 			if cap(z.Deletions) >= int(zb0005) {
