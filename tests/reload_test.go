@@ -2,6 +2,8 @@ package tests
 
 import (
 	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net/http"
@@ -122,4 +124,49 @@ func TestHangupDoesNotKillAPlainNode(t *testing.T) {
 	eventually(t, "the node to start", func() error { return c.nodes[0].get("/ping").is(http.StatusNoContent) })
 	hangUp(c.nodes, "without --credentials")
 	check(t, c.nodes[0].get("/ping").is(http.StatusNoContent))
+}
+
+// Nothing gets a signal or is restarted, as on Kubernetes.
+func TestRunningClientsAndGatewaysFollowAChangeOfCredentials(t *testing.T) {
+	c, _ := startSecured(t)
+	fresh, old := makeCredentials(t, "--host", c.host), t.TempDir()
+	check(t, os.CopyFS(old, os.DirFS(c.secrets)))
+	g := c.startGateway(c.nodes[0], "--credentials", filepath.Join(c.secrets, "gateway"))
+	stale, err := client.New(client.Config{Addrs: addrs(c.nodes), Credentials: filepath.Join(old, "admin")})
+	check(t, err)
+	defer stale.Close()
+	check(t, stale.Write(t.Context(), series("1", "kw", 1)))
+
+	set := func(folder, name string, from ...string) {
+		var parts []string
+		for _, secrets := range from {
+			parts = append(parts, secret(t, secrets, folder, name))
+		}
+		path := filepath.Join(c.secrets, folder, name)
+		check(t, os.WriteFile(path+".new", []byte(strings.Join(parts, "\n")+"\n"), 0o600))
+		check(t, os.Rename(path+".new", path))
+	}
+	step := func(number int, change func(server string)) {
+		change("node")
+		change("gateway")
+		for _, n := range append([]*node{g}, c.nodes...) {
+			eventually(t, n.name+" to reload", func() error { return expect(strings.Count(n.logged(), reloaded) >= number, "not yet") })
+		}
+	}
+	set("admin", "ca.crt", old, fresh)
+	step(1, func(server string) { set(server, "ca.crt", old, fresh) })
+	step(2, func(server string) { set(server, "tokens.sha256", old, fresh) })
+	set("admin", "token", fresh)
+	set("gateway", "token", fresh)
+	step(3, func(server string) { set(server, server+".crt", fresh); set(server, server+".key", fresh) })
+	step(4, func(server string) { set(server, "tokens.sha256", fresh) })
+	step(5, func(server string) { set(server, "ca.crt", fresh) })
+
+	_, err = stale.Status(t.Context())
+	check(t, expect(errors.Is(err, client.ErrDenied), "the old credentials give %v", err))
+	check(t, c.db.Write(t.Context(), series("1", "kw", 2)))
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM([]byte(secret(t, fresh, "admin", "ca.crt")))
+	g.web = &http.Client{Timeout: patience, Transport: asAdmin{&http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}, secret(t, fresh, "admin", "token")}}
+	eventually(t, "the gateway to serve", func() error { return g.get("/v1/points?meter=1").is(http.StatusOK, "00:00:10Z") })
 }

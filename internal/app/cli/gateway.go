@@ -16,7 +16,7 @@ func gatewayCommand() *cobra.Command {
 		Short: "Serve the HTTP API, the console and SQL, with no disk",
 		Long: `Serve the HTTP API, the console and PostgreSQL's protocol on one port, from a process that stores nothing.
 Run beside the readers, it fetches compact blocks from the nodes and spares them the encoding.
-Beyond loopback it needs --credentials. SIGHUP reloads the tokens and certificates.`,
+Beyond loopback it needs --credentials. Changed tokens and certificates are reloaded within seconds, or at SIGHUP.`,
 		Args: arguments(0, 0),
 	}
 	flags := cmd.Flags()

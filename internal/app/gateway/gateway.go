@@ -62,9 +62,9 @@ func Run(ctx context.Context, config Config) error {
 	member := transport.NewMember(nil)
 	member.Set(config.Cluster, lineage.Line{})
 	security.Member, guard.Member, guard.Logger = member, member, config.Logger
-	defer guard.ReloadOn(config.Reload)()
+	defer guard.Watch(config.Reload)()
 
-	db, err := client.New(client.Config{Addrs: config.Nodes, Member: member, TLS: security.DialTLS, Token: security.Token, FollowBytes: config.Memory.GatewayCopies()})
+	db, err := client.New(client.Config{Addrs: config.Nodes, Member: member, TLS: security.DialTLS, Credentials: guard.Folder(), FollowBytes: config.Memory.GatewayCopies()})
 	if err != nil {
 		return err
 	}

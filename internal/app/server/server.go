@@ -35,7 +35,7 @@ type Config struct {
 	Cluster string
 	// Credentials is the folder that lets the node listen beyond loopback.
 	Credentials string
-	// Reload says when to read Credentials again.
+	// Reload says when to read Credentials again at once.
 	Reload      <-chan os.Signal
 	Join        []string
 	RepairAfter time.Duration
@@ -113,7 +113,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	guard.Logger = config.Logger
-	defer guard.ReloadOn(config.Reload)()
+	defer guard.Watch(config.Reload)()
 	disk, err := vfs.OpenDir(config.Dir)
 	if err != nil {
 		return err

@@ -14,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"meterline/internal/wire/transport"
 )
@@ -65,7 +66,21 @@ func (s *server) load(dir string) (transport.Security, *Guard, error) {
 // the client is plain. token and config take precedence over what dir holds.
 // A node's folder makes the client a peer, unless a token is given. A token
 // never travels without TLS: alone, it uses the system's trusted authorities.
+// What comes from dir is read again for new connections, so a running client follows a change of credentials.
 func ForClient(dir, token string, config *tls.Config) (transport.Security, error) {
+	security, err := loadClient(dir, token, config)
+	if err != nil || dir == "" {
+		return security, err
+	}
+	if dir, err = filepath.Abs(dir); err != nil { // the program may change its working folder
+		return transport.Security{}, err
+	}
+	folder := &clientFolder{good: security, readAt: time.Now(), load: func() (transport.Security, error) { return loadClient(dir, token, config) }}
+	security.Reread = folder.reread
+	return security, nil
+}
+
+func loadClient(dir, token string, config *tls.Config) (transport.Security, error) {
 	if dir != "" {
 		dir = descend(dir)
 		var as *server
@@ -112,7 +127,7 @@ func OrGateway(security transport.Security) transport.Security {
 		}
 		return verify(state.PeerCertificates, config.RootCAs, NodeName)
 	}
-	security.DialTLS = config
+	security.DialTLS, security.Reread = config, nil
 	return security
 }
 

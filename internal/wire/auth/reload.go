@@ -39,11 +39,14 @@ var plainGrant = newGrant(holder{Peer, "(none)"})
 // credentials are the contents of a node's folder at one time.
 type credentials struct {
 	listen *tls.Config
+	// files is the folder's fingerprint from just before it was read.
+	files digest
 	// tokens are keyed by their digests, and authorities by those of their certificates.
 	tokens, authorities map[digest]*grant
 }
 
 func loadCredentials(dir string, as *server) (*credentials, error) {
+	files := fingerprint(dir, as)
 	dial, err := loadTLS(dir, as)
 	if err != nil {
 		return nil, err
@@ -61,7 +64,7 @@ func loadCredentials(dir string, as *server) (*credentials, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	c := &credentials{tokens: tokens, authorities: map[digest]*grant{}, listen: &tls.Config{
+	c := &credentials{files: files, tokens: tokens, authorities: map[digest]*grant{}, listen: &tls.Config{
 		MinVersion:                  tls.VersionTLS12,
 		Certificates:                dial.Certificates,
 		ClientCAs:                   dial.RootCAs,
@@ -119,22 +122,6 @@ func (g *Guard) Reload() {
 	}
 	now := g.current.Load()
 	g.logger().Info("reloaded the credentials", "tokens", len(now.tokens), "authorities", len(now.authorities), "certificate_expires", now.certificate().Leaf.NotAfter)
-}
-
-// ReloadOn reloads the credentials at each signal, until stop is called.
-func (g *Guard) ReloadOn(signals <-chan os.Signal) (stop func()) {
-	stopped := make(chan struct{})
-	go func() {
-		for {
-			select {
-			case <-signals:
-				g.Reload()
-			case <-stopped:
-				return
-			}
-		}
-	}()
-	return func() { stopped <- struct{}{} }
 }
 
 func (g *Guard) reload() error {

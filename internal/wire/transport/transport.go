@@ -38,6 +38,8 @@ type Security struct {
 	DialTLS, ListenTLS *tls.Config
 	// Token is presented when dialling.
 	Token string
+	// Reread, if set, gives the DialTLS and Token in force for each new connection.
+	Reread func() (*tls.Config, string)
 	// Admit judges a request to upgrade a connection. The other side is shown its error.
 	Admit func(*http.Request) (Access, error)
 	// Member says which cluster this side belongs to. A Pool with none keeps to the first cluster that it meets.
