@@ -3,6 +3,7 @@ package server
 import (
 	"time"
 
+	"meterline/internal/node/pins"
 	"meterline/internal/wire/auth"
 	"meterline/internal/wire/protocol"
 	"meterline/internal/wire/transport"
@@ -21,7 +22,9 @@ func newPinning(r *runner, reply *transport.Reply) (*pinning, error) {
 }
 
 func (p *pinning) begin(now time.Duration) {
-	p.runner.node.Pins.Serve(now, auth.QuotaName(p.reply.Access()), &p.request, func(reply *protocol.PinReply) {
+	var caller pins.Caller
+	caller.Name, caller.Trusted = auth.QuotaName(p.reply.Access())
+	p.runner.node.Pins.Serve(now, caller, &p.request, func(reply *protocol.PinReply) {
 		frame, _ := reply.MarshalMsg(nil) // cannot fail: all fields are plain
 		p.runner.followUps.answer(p.reply, frame)
 	})

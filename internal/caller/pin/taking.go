@@ -28,6 +28,8 @@ type Order struct {
 	From, To int64
 	// IsDown, if set, names keys that have been waited for in vain, and are not to be again.
 	IsDown func(keys.Span) bool
+	// For is set in a gateway, whose callers each have their own allowance of pins.
+	For protocol.TokenName
 }
 
 // Taking is the Operation that takes a Set. Keys that cannot be pinned in the router's patience fail only the reads that come to them.
@@ -35,6 +37,7 @@ type Taking struct {
 	route.Env
 	request protocol.PinRequest
 	down    func(keys.Span) bool
+	user    protocol.TokenName
 	// rounds are those of the present attempt, of which the last is under way. If there are none, the next begins at retryAt.
 	rounds []*round
 	// nodes are all that any attempt has asked.
@@ -66,7 +69,7 @@ func Take(router *route.Router, net route.Network, order Order) *Taking {
 		spans = []keys.Span{keys.Spans(spans).Hull()}
 	}
 	return &Taking{
-		Env: route.Env{Router: router, Net: net}, down: order.IsDown, evidence: newEvidence(spans),
+		Env: route.Env{Router: router, Net: net}, down: order.IsDown, user: order.For, evidence: newEvidence(spans),
 		request: protocol.PinRequest{Spans: spans, Query: protocol.PinID(router.NewID()), From: order.From, To: order.To},
 	}
 }
@@ -111,7 +114,11 @@ func (p *Taking) beginAttempt() {
 
 func (p *Taking) beginRound(nodes []string, prompt func(string) bool) {
 	p.request.Step = protocol.PinMark + protocol.PinStep(len(p.rounds))
-	p.rounds, p.weighed, p.weighAt = append(p.rounds, newRound(&p.Env, p.request, nodes, prompt)), 0, 0
+	request := p.request
+	if request.Step == protocol.PinTake && p.user != "" {
+		_ = request.For.Set(p.Router, p.user) // before version 7 they share one allowance
+	}
+	p.rounds, p.weighed, p.weighAt = append(p.rounds, newRound(&p.Env, request, nodes, prompt)), 0, 0
 }
 
 // advance reports whether the present round has ended: every node has answered, or every key has an answer and the others have had their time.

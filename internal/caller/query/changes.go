@@ -29,7 +29,7 @@ const marksAtOnce = 32
 // gives the later deletions too. Those, and whatever else the scans show, come again in the next pull.
 // The second answer also bounds what the scans have seen, so that the cursor is refused if a range is taken back to before that.
 //
-// A pull of several feeders reads pins, and goes as far in each record as those do. It needs no second answer.
+// A pull of several feeders reads pins, and goes as far in each record as those do. It needs no second answer, unless it loses them.
 type Pull struct {
 	run run
 	// within has the times and channels.
@@ -56,7 +56,8 @@ type Pull struct {
 }
 
 // pulledPart has the marks of one report's keys: while its changes are being given, and once they all have been.
-type pulledPart struct{ during, after changes.Mark }
+// ifUnpinned takes the place of after if its scans may have seen later entries than the report.
+type pulledPart struct{ during, after, ifUnpinned changes.Mark }
 
 // Changes starts a pull of all feeders or of some. An empty cursor gives every point.
 func Changes(ctx context.Context, host Host, of plan.Select, cursor string) *Pull {
@@ -178,11 +179,10 @@ func (p *Pull) hear(old changes.Mark, report *changes.Report) error {
 	} else if within.From < within.To {
 		p.reads = append(p.reads, within)
 	}
-	sight := report.Sight()
-	sight.Open = len(p.reads) > readsBefore && p.run.pins == nil
-	if old.Index != 0 && sight.Open {
+	sight, isRead := report.Sight(), len(p.reads) > readsBefore
+	if old.Index != 0 && isRead {
 		p.scanned = append(p.scanned, after)
-	} else if sight.Open {
+	} else if isRead {
 		p.scanned = append(p.scanned, changes.Mark{Span: old.Span})
 	}
 	if old.Index == 0 {
@@ -193,7 +193,7 @@ func (p *Pull) hear(old changes.Mark, report *changes.Report) error {
 	if !doubted { // or else it stays in doubt until the deletion has been given
 		old = old.Seeing(report.Sight())
 	}
-	p.parts = append(p.parts, pulledPart{during: old, after: after.Seeing(sight)})
+	p.parts = append(p.parts, pulledPart{during: old, after: after.Seeing(sight), ifUnpinned: after.Seeing(changes.Sight{Branch: sight.Branch, Index: sight.Index, Open: isRead})})
 	return nil
 }
 
@@ -230,7 +230,7 @@ func (p *Pull) hearAgain(mark changes.Mark, report *changes.Report) error {
 // passRun comes before the read's current points are given.
 func (p *Pull) passRun() {
 	p.finishParts(slices.IndexFunc(p.parts, func(part pulledPart) bool { return part.after.Span.Contains(p.rows.Reached()) }))
-	p.parts[0].during.Saw = p.parts[0].after.Saw
+	p.parts[0].during.Saw = p.markAfter(&p.parts[0]).Saw
 }
 
 // goOn takes the next step once all that was asked for has been given.
@@ -241,10 +241,11 @@ func (p *Pull) goOn() {
 	case !p.exchanges.asked:
 		p.err = p.findBesideExchanges()
 	case p.feeders != nil:
-		_, p.err = p.run.pin(p.within, false, func() footprint { return footprint{spans: p.feeders} })
-		p.feeders = nil
+		p.err, p.feeders = p.pin(), nil
 	case len(p.ahead) > 0:
 		p.inquire()
+	case p.run.pins.Forgone() != "":
+		p.err = p.checkForgone()
 	default:
 		p.closed, p.ended = true, true
 	}
@@ -252,7 +253,7 @@ func (p *Pull) goOn() {
 
 func (p *Pull) finishParts(n int) {
 	for _, part := range p.parts[:n] {
-		p.cursor.Marks = append(p.cursor.Marks, part.after)
+		p.cursor.Marks = append(p.cursor.Marks, p.markAfter(&part))
 	}
 	p.parts = p.parts[n:]
 }
@@ -275,11 +276,12 @@ func (p *Pull) Next() bool {
 			return true
 		case p.rows != nil:
 			p.rows, p.err = nil, p.rows.Err()
-		case len(p.scanned) > 0:
+		case len(p.scanned) > 0 && !p.isPinned():
 			p.finishParts(len(p.parts))
 			p.scanned, p.err = nil, p.ask(p.scanned, p.hearAgain)
 		default:
 			p.finishParts(len(p.parts))
+			p.scanned = nil
 			p.goOn()
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"meterline/internal/caller/route"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
 )
 
 // An answer that is too long to hold back, or has been found suspect, is made from pins. Those agree on where each reading is filed, so it needs no check.
@@ -67,6 +68,7 @@ func (r *run) takePins(order pin.Order) error {
 	}
 	router, d := r.host.Router().Router, r.host.Drive(r.ctx)
 	defer d.End()
+	order.For = protocol.TokenName(r.host.OnBehalfOf(r.ctx))
 	pinning := pin.Take(router, d, order)
 	for !pinning.Done() {
 		d.Advance(pinning)

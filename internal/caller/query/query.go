@@ -31,6 +31,8 @@ type Host interface {
 	HeldBytes() int
 	// Charge takes memory from the budget of whoever asks, if there is one, until the answer has been given.
 	Charge(ctx context.Context, bytes int) error
+	// OnBehalfOf returns the name of the token that a gateway is asking for, and otherwise nothing.
+	OnBehalfOf(context.Context) string
 	// Declarations returns all that were acknowledged before the call, or else some as Unsure, and what it took to read them.
 	Declarations(context.Context) (declared.Facts, Explanation)
 	// AwaitDeclarations is a last and patient try for those that were acknowledged before a time of Now.

@@ -41,6 +41,8 @@ func (*engineHost) Dissent() int64 { return 0 }
 
 func (*engineHost) HeldBytes() int { return engine.DefaultHeldBytes }
 
+func (*engineHost) OnBehalfOf(context.Context) string { return "" }
+
 func (h *engineHost) Beside(_ context.Context, begin func(route.Network) route.Operation) {
 	beside := &callertest.Task{World: h.World}
 	beside.Begin(begin(beside))

@@ -13,6 +13,7 @@ import (
 	"meterline/internal/base/flow"
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/route"
+	"meterline/internal/wire/auth"
 	"meterline/internal/wire/transport"
 )
 
@@ -259,3 +260,6 @@ func (*Cluster) HeldBytes() int { return query.DefaultHeldBytes }
 
 // Charge implements query.Host.
 func (*Cluster) Charge(ctx context.Context, bytes int) error { return admission.Charge(ctx, bytes) }
+
+// OnBehalfOf implements query.Host.
+func (*Cluster) OnBehalfOf(ctx context.Context) string { return auth.TokenIn(ctx) }

@@ -63,7 +63,9 @@ func RunAnalysing(seed uint64, trace io.Writer) (Counts, error) {
 // analyst alone writes its meters, and repeats each write until it is saved. So between writes it knows every
 // reading, and holds each answer to the naive twin's. It is the query engine's Host and Driver.
 type analyst struct {
-	w *world
+	// token is set if it plays a gateway.
+	token string
+	w     *world
 	*client
 	errand *errand
 	stored map[point]float64
@@ -102,6 +104,9 @@ func (a *analyst) HeldBytes() int {
 	}
 	return query.DefaultHeldBytes
 }
+
+// OnBehalfOf implements query.Host.
+func (a *analyst) OnBehalfOf(context.Context) string { return a.token }
 
 // Beside has another client run the operation, with the same router.
 func (a *analyst) Beside(_ context.Context, begin func(route.Network) route.Operation) {

@@ -13,6 +13,7 @@ import (
 	"meterline/internal/base/format"
 	"meterline/internal/caller/route"
 	"meterline/internal/node"
+	"meterline/internal/node/pins"
 	"meterline/internal/node/replica"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
@@ -241,7 +242,9 @@ func (m *machine) serve(x *exchange) {
 	case protocol.MethodPin:
 		var request protocol.PinRequest
 		m.decode(x, &request)
-		m.post(node.Control, 0, func() { n.Pins.Serve(m.clock(), "", &request, func(reply *protocol.PinReply) { x.answer(reply) }) })
+		m.post(node.Control, 0, func() {
+			n.Pins.Serve(m.clock(), pins.Caller{Trusted: true}, &request, func(reply *protocol.PinReply) { x.answer(reply) })
+		})
 	case protocol.MethodFollow:
 		m.serveFollow(x)
 	case protocol.MethodCopy:

@@ -207,6 +207,16 @@ func TestATokenHasPinsForOnlySoManyQueries(t *testing.T) {
 	})
 }
 
+func TestOneTokenLeavesAnotherItsPinsAtAGateway(t *testing.T) {
+	tellPinned(t, pins.Limits{Queries: 1, Erasure: time.Hour}, func(_ *world, s *pinnedStage) {
+		alices, bobs := s.newExport(1), s.newExport(1)
+		alices.token, bobs.token = "alice", "bob"
+		alices.begin().awaitPause()
+		bobs.begin().require(s.point("", 8, 0), s.far)
+		alices.require(s.point("", 8, 0), s.far)
+	})
+}
+
 func TestAnAnswerThatKeepsErasedBytesForTooLongFailsAndNamesTheDelete(t *testing.T) {
 	const limit = 20 * time.Second
 	tellPinned(t, pins.Limits{Queries: 9, SnapshotBytes: 1 << 20, Erasure: limit}, func(w *world, s *pinnedStage) {
@@ -288,7 +298,7 @@ func TestPinsThatAMoveComesBetweenAreTakenAgain(t *testing.T) {
 // tell makes a call to every node, with no client.
 func (s *pinnedStage) tell(request protocol.PinRequest) {
 	for _, m := range s.w.running() {
-		m.now(func() { m.node.Pins.Serve(m.clock(), "", &request, func(*protocol.PinReply) {}) })
+		m.now(func() { m.node.Pins.Serve(m.clock(), pins.Caller{}, &request, func(*protocol.PinReply) {}) })
 	}
 }
 

@@ -18,7 +18,7 @@ import (
 
 // Limits bound what pins cost a node.
 type Limits struct {
-	// Queries is how many one caller may have pins for.
+	// Queries is how many one token may have pins for.
 	Queries int
 	// SnapshotBytes bounds the heads that are kept for them. Beyond it, those are flushed.
 	SnapshotBytes int64
@@ -57,7 +57,7 @@ type Table struct {
 type set struct {
 	query, id protocol.PinID
 	attempt   uint32
-	caller    string
+	owner     owner
 	until     time.Duration
 	pins      []pin
 	// ended says that it has left the table.
@@ -81,7 +81,7 @@ func (t *Table) fault(code protocol.Code, message string) protocol.Fault {
 }
 
 // Serve calls done exactly once. The request must not change meanwhile.
-func (t *Table) Serve(now time.Duration, caller string, request *protocol.PinRequest, done func(*protocol.PinReply)) {
+func (t *Table) Serve(now time.Duration, caller Caller, request *protocol.PinRequest, done func(*protocol.PinReply)) {
 	t.now = now
 	t.drop(func(s *set) bool { return s.query == request.Query && s.attempt < request.Attempt })
 	switch spans := keys.Spans(request.Spans); {

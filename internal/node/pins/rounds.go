@@ -58,18 +58,13 @@ func (t *Table) answer(m marking) (answered bool) {
 	return true
 }
 
-func (t *Table) take(caller string, request *protocol.PinRequest, done func(*protocol.PinReply)) {
-	others := 0
-	for _, s := range t.sets {
-		if s.caller == caller {
-			others++
-		}
-	}
-	if others >= t.limits.Queries {
-		done(&protocol.PinReply{Fault: t.fault(protocol.Overloaded, fmt.Sprintf("has pins for %d long queries of this token, which is the limit; try again when one has ended", others))})
+func (t *Table) take(caller Caller, request *protocol.PinRequest, done func(*protocol.PinReply)) {
+	by := ownerOf(caller, request)
+	if held, full := t.allowance(by); full {
+		done(&protocol.PinReply{Fault: t.fault(protocol.Overloaded, fmt.Sprintf("has pins for %d long queries of this token, which is the limit; try again when one has ended", held))})
 		return
 	}
-	s := &set{query: request.Query, attempt: request.Attempt, id: protocol.PinID(t.rand.Uint64() | 1), caller: caller, until: t.now + protocol.PinLease}
+	s := &set{query: request.Query, attempt: request.Attempt, id: protocol.PinID(t.rand.Uint64() | 1), owner: by, until: t.now + protocol.PinLease}
 	t.sets = append(t.sets, s)
 	t.readEach(request, func(grant *replica.ReadGrant, answer *protocol.PinnedRange) {
 		if s.ended {

@@ -28,15 +28,15 @@ type caller struct {
 func (c caller) Validity() context.Context { return c.valid }
 
 // QuotaName is what a node counts a caller's use by. A token has one. Nodes and gateways act for many, and each of their machines has its own.
-func QuotaName(by transport.Access) string {
+func QuotaName(by transport.Access) (name string, actsForMany bool) {
 	c, known := by.(caller)
 	if !known {
-		return ""
+		return "", false
 	} else if c.Right != Peer && c.Right != Gateway {
-		return c.name
+		return c.name, false
 	}
 	host, _, _ := net.SplitHostPort(c.addr) // it is a connection's
-	return c.name + " " + host
+	return c.name + " " + host, true
 }
 
 // AdminAct is the one door for all that needs the admin right. It fails unless

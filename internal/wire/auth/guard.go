@@ -128,6 +128,14 @@ func grantIn(ctx context.Context) *grant {
 // NameIn returns the name of the token that a request came with.
 func NameIn(ctx context.Context) string { return grantIn(ctx).name }
 
+// TokenIn is NameIn, but empty if no token came with the request.
+func TokenIn(ctx context.Context) string {
+	if held := grantIn(ctx); held != plainGrant {
+		return held.name
+	}
+	return ""
+}
+
 func (g *Guard) plain() bool { return g == nil || g.current.Load() == nil }
 
 // screen keeps out web pages, whether or not the request needs a token.

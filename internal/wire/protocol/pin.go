@@ -3,6 +3,7 @@ package protocol
 import (
 	"time"
 
+	"meterline/internal/base/format"
 	"meterline/internal/cluster"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/keys"
@@ -52,7 +53,12 @@ type PinRequest struct {
 	Hold bool
 	// From and To bound the times that will be read.
 	From, To int64
+	// For, with PinTake from a gateway, names the token of whoever has asked it.
+	For format.Field[format.V7, TokenName]
 }
+
+// TokenName is a token's name in tokens.sha256.
+type TokenName string
 
 // PinReply leaves out the ranges that the node cannot answer for.
 type PinReply struct {

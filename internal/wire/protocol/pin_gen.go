@@ -3,6 +3,7 @@
 package protocol
 
 import (
+	"meterline/internal/base/format"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/keys"
 
@@ -163,114 +164,6 @@ func (z *PinReply) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *PinRequest) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
-	for za0001 := range z.Spans {
-		o, err = z.Spans[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Spans", za0001)
-			return
-		}
-	}
-	o = msgp.AppendUint64(o, uint64(z.Query))
-	o = msgp.AppendUint32(o, z.Attempt)
-	o = msgp.AppendUint8(o, uint8(z.Step))
-	o = msgp.AppendBool(o, z.Hold)
-	o = msgp.AppendInt64(o, z.From)
-	o = msgp.AppendInt64(o, z.To)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *PinRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Spans")
-		return
-	}
-	if zb0002 > zaf475c6alimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Spans) >= int(zb0002) {
-		z.Spans = (z.Spans)[:zb0002]
-	} else {
-		z.Spans = make([]keys.Span, zb0002)
-	}
-	for za0001 := range z.Spans {
-		bts, err = z.Spans[za0001].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Spans", za0001)
-			return
-		}
-	}
-	{
-		var zb0003 uint64
-		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Query")
-			return
-		}
-		z.Query = PinID(zb0003)
-	}
-	z.Attempt, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Attempt")
-		return
-	}
-	{
-		var zb0004 uint8
-		zb0004, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Step")
-			return
-		}
-		z.Step = PinStep(zb0004)
-	}
-	z.Hold, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Hold")
-		return
-	}
-	z.From, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "From")
-		return
-	}
-	z.To, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "To")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *PinRequest) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize
-	for za0001 := range z.Spans {
-		s += z.Spans[za0001].Msgsize()
-	}
-	s += msgp.Uint64Size + msgp.Uint32Size + msgp.Uint8Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z PinStep) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -382,4 +275,165 @@ func (z *PinnedRange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *PinnedRange) Msgsize() (s int) {
 	s = 1 + z.ID.Msgsize() + z.Span.Msgsize() + z.Order.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z TokenName) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendString(o, string(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *TokenName) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 string
+		zb0001, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = TokenName(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z TokenName) Msgsize() (s int) {
+	s = msgp.StringPrefixSize + len(string(z))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *plainPinRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 7
+	o = append(o, 0x97)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
+	for za0001 := range z.Spans {
+		o, err = z.Spans[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Spans", za0001)
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, uint64(z.Query))
+	o = msgp.AppendUint32(o, z.Attempt)
+	o = msgp.AppendUint8(o, uint8(z.Step))
+	o = msgp.AppendBool(o, z.Hold)
+	o = msgp.AppendInt64(o, z.From)
+	o = msgp.AppendInt64(o, z.To)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *plainPinRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Spans")
+		return
+	}
+	if zb0002 > zaf475c6alimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Spans) >= int(zb0002) {
+		z.Spans = (z.Spans)[:zb0002]
+	} else {
+		z.Spans = make([]keys.Span, zb0002)
+	}
+	for za0001 := range z.Spans {
+		bts, err = z.Spans[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spans", za0001)
+			return
+		}
+	}
+	{
+		var zb0003 uint64
+		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Query")
+			return
+		}
+		z.Query = PinID(zb0003)
+	}
+	z.Attempt, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Attempt")
+		return
+	}
+	{
+		var zb0004 uint8
+		zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Step")
+			return
+		}
+		z.Step = PinStep(zb0004)
+	}
+	z.Hold, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Hold")
+		return
+	}
+	z.From, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "From")
+		return
+	}
+	z.To, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "To")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *plainPinRequest) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Spans {
+		s += z.Spans[za0001].Msgsize()
+	}
+	s += msgp.Uint64Size + msgp.Uint32Size + msgp.Uint8Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+type plainPinRequest PinRequest
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PinRequest) MarshalMsg(b []byte) ([]byte, error) {
+	if z.For.IsZero() {
+		return (*plainPinRequest)(z).MarshalMsg(b)
+	}
+	return format.AppendExtended(b, (*plainPinRequest)(z), format.SlotOf(&z.For))
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PinRequest) UnmarshalMsg(b []byte) ([]byte, error) {
+	var unset PinRequest
+	z.For = unset.For
+	if !format.IsExtended(b) {
+		return (*plainPinRequest)(z).UnmarshalMsg(b)
+	}
+	return format.ReadExtended(b, (*plainPinRequest)(z), format.SlotOf(&z.For))
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PinRequest) Msgsize() int {
+	return format.SizeExtended((*plainPinRequest)(z), format.SlotOf(&z.For))
 }
