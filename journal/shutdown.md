@@ -17,7 +17,7 @@ Twelve nodes that were all sent SIGTERM, of which one stayed away, had 17 of 42 
 A farewell in memory needs two holders. One on disk needs three, since a holder may be rolled back too. It is good for one start, whose name is synced before any survey is answered, and only while the holder's log is as it was.
 Four machines are then enough: each has the other three.
 
-`go test -v ./experiments/shutdown` explores all 574,662 states of one seat and its four holders, with crashes, rollbacks to the shutdown, forgotten seats, surveys and rejoins. None resumes a seat without what it acknowledged.
+`go test -v ./experiments/shutdown` explores all states of one seat and its four holders, with crashes, [clean stops](bugs/clean-restart-spends-a-farewell.md), rollbacks to the shutdown, forgotten seats, surveys and rejoins. None resumes a seat without what it acknowledged.
 Each of these changes lets one: two holders in place of three, an heir that a restart forgets, a holder whose log has moved, and three lost disks.
 The model has no splits or moves. The simulator has both, and three stories there each catch one of the first three changes.
 

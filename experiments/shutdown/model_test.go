@@ -31,7 +31,7 @@ type state struct {
 type rules struct {
 	vouchers, mayLose int
 	// Each of these leaves a rule out.
-	heirsInMemory, anyLog bool
+	heirsInMemory, anyLog, anyStopFrees bool
 }
 
 var designed = rules{vouchers: 3, mayLose: 2}
@@ -58,6 +58,10 @@ func (r rules) next(s state, yield func(state)) (unsafe bool) {
 		}
 	}
 	then(func(n *state) { *n = n.restarted() })
+	if !s.running || r.anyStopFrees {
+		// A clean stop frees the holders. Only a start with the same disk can tell them so, but here any may.
+		then(func(n *state) { n.ofThis = 0; *n = n.restarted() })
+	}
 	then(func(n *state) { *n = n.restarted(); n.changed, n.lost = false, true })
 	for i := range others {
 		one := set(1 << i)
@@ -122,6 +126,7 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		"two vouch, so that two machines may be missing": {vouchers: 2, mayLose: 2},
 		"a restart forgets the heir":                     {vouchers: 3, mayLose: 2, heirsInMemory: true},
 		"a holder vouches after its log has moved":       {vouchers: 3, mayLose: 2, anyLog: true},
+		"a start that was cleared passes it on":          {vouchers: 3, mayLose: 2, anyStopFrees: true},
 		"three disks are lost":                           {vouchers: 3, mayLose: 3},
 	} {
 		if _, unsafe, _ := r.explore(); !unsafe {

@@ -143,6 +143,7 @@ func (n *Node) keepHouse() {
 			every = n.Seats.SweepEvery(every)
 		}
 		n.balanceAt = nextMultiple(n.now, every)
+		n.peers.Excuse(n.Seats.Misses)
 		n.logSilences()
 		n.dismissTwins()
 		if ranges := n.ledRanges(); len(ranges) > 0 && n.now >= n.heldUntil {

@@ -26,8 +26,7 @@ Three simpler rules each stop a sound seat, and are kept as planted bugs.
 - If no other disk took a survey's claim, and a blackout followed while the claimant was frozen, its successor could get a lower rank. To refuse such a survey would keep a range with full disks from serving reads.
   So the rank counts only with the processes that granted it, until two of them say that it is synced. Without that word, any later restart of a peer would have stopped the seat. `TestAWokenProcessWhoseRankNoDiskTookLosesNoWrite`, `TestARankThatIsSyncedLateCountsWithAnyProcess`.
 
-**Still open.**
-
-- A peer that has not restarted ignores the first process, and tells it to start again only if the two had different addresses. Otherwise it must be restarted by hand.
+A peer that has not restarted ignores the first process, and tells it to start again. At first it did so only if the two had different addresses.
+3a3a9f1d ended that, but the known issues went on listing it. `TestAWokenProcessWhoseAddressWasReusedIsToldToStartAgain` now covers it, and passed with no change to the product.
 
 **Tests.** `TestAWokenProcessLosesNoWriteThatItsSuccessorSavedAfterABlackout`, `TestAWokenProcessLosesNoWriteThatItsSuccessorSavedJustAfterAPartition` and `TestAWokenProcessLosesNoWriteAfterRestartsAndASplit` fail with only the first fix, in 24 of 40, 30 of 60 and 7 of 8 runs. `TestAWokenProcessLosesNoWriteThatItsSuccessorSaved` and `TestANodeWhoseNameWasTakenRecoversThoughItsPeersHaveRestarted` fail without either fix.

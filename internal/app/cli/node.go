@@ -13,13 +13,14 @@ import (
 
 func nodeCommand() *cobra.Command {
 	config := server.Config{Version: version()}
+	var linger bool
 	cmd := &cobra.Command{
 		Use:   "node --dir DIR --listen HOST:PORT --join ADDR,ADDR",
 		Short: "Run one node, or retire one",
 		Long: `Run one node. The same command line serves for the first start and every later one.
 One port carries HTTP, clients and peers. Beyond loopback it needs --credentials.
 SIGTERM or Ctrl-C hands over leadership, waits a while if a range cannot spare this node, then stops.
-SIGHUP reloads the tokens and certificates.`,
+Changed tokens and certificates are reloaded within seconds, or at SIGHUP.`,
 		Args: arguments(0, 0),
 	}
 	flags := cmd.Flags()
@@ -37,7 +38,8 @@ SIGHUP reloads the tokens and certificates.`,
 	parsed(cmd, &config.Heartbeat, "heartbeat", "the `interval` between pings to partners; raise it on a slow network (default 200ms)", params.Duration)
 	parsed(cmd, &config.SplitBytes, "split-bytes", "split a range at this `size` at the latest (default 64GiB)", params.Bytes)
 	flags.DurationVar(&config.StopWait, "stop-wait", server.DefaultStopWait, "at SIGTERM, wait at most this `duration` while a range cannot spare this node")
-	fromEnvironment(flags, "dir", "listen", "join", "advertise", "name", "cluster", "zone", "credentials", "repair-after", "repair-zone-after", "repair-rate", "heartbeat", "split-bytes", "stop-wait")
+	flags.BoolVar(&linger, "linger", false, "after 'meterline shutdown', stay idle until SIGTERM, for a supervisor that restarts every exit")
+	fromEnvironment(flags, "dir", "listen", "join", "advertise", "name", "cluster", "zone", "credentials", "repair-after", "repair-zone-after", "repair-rate", "heartbeat", "split-bytes", "stop-wait", "linger")
 	_ = cmd.MarkFlagRequired("dir") // the flag exists
 	cmd.AddCommand(nodeListCommand(), movedCommand(), separateCommand(), leaveCommand(), forgetCommand(), scrapCommand())
 	return serving(cmd, func(ctx context.Context, d daemon) error {
@@ -48,6 +50,11 @@ SIGHUP reloads the tokens and certificates.`,
 				Running: g.Running, Gate: g.Gate, Memory: config.Memory, Logger: config.Logger, Version: config.Version,
 			})
 		}
-		return server.Run(ctx, config)
+		err := server.Run(ctx, config)
+		if linger && err == nil && ctx.Err() == nil {
+			d.logger.Info("the node has stopped; restart this process to start it again")
+			<-ctx.Done()
+		}
+		return err
 	})
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,6 +21,9 @@ Gateways go on running. Stop collectors first, or their writes fail meanwhile.`,
 		done, err := c.Shutdown(cmd.Context())
 		if done.Nodes > 0 {
 			sayf(cmd.OutOrStdout(), "stopped %s", count(done.Nodes, "node"))
+		}
+		if len(done.Silent) > 0 {
+			sayf(cmd.ErrOrStderr(), "no answer came from %s; stop any that is only frozen or cut off by hand", strings.Join(done.Silent, ", "))
 		}
 		if done.Exposed > 0 {
 			sayf(cmd.ErrOrStderr(), "%d of %s had a seat away or on the move, and may not start without every machine", done.Exposed, count(done.Ranges, "range"))

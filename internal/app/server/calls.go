@@ -29,6 +29,9 @@ func (s *server) handle(ctx context.Context, method uint8, request []byte, reply
 	if r == nil && method == protocol.MethodPurge {
 		return finish(reply, &protocol.PurgeReply{Name: s.Name, Remnants: []string{"a disk that has failed; wipe it, and stop the node"}})
 	}
+	if r == nil && method == protocol.MethodShutdown {
+		return s.shutDownWithoutDisk(request, reply)
+	}
 	if r == nil || !r.calls.TryRLock() {
 		return errStopped
 	}

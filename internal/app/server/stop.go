@@ -6,6 +6,7 @@ import (
 
 	"meterline/internal/node/replica"
 	"meterline/internal/wire/protocol"
+	"meterline/internal/wire/transport"
 )
 
 // DefaultStopWait lets a peer that has just been restarted be cleared, and is well within a service manager's patience.
@@ -49,10 +50,27 @@ func (r *runner) shutDown(now time.Duration, request *protocol.ShutdownRequest) 
 	case request.Step == protocol.ShutdownPart:
 		time.AfterFunc(partedLasts, r.exit)
 	case request.Step == protocol.ShutdownExit:
-		r.Logger.Info("stopping, as the cluster is shut down")
-		r.exit()
+		r.exitWithCluster()
 	}
 	return &reply
+}
+
+// shutDownWithoutDisk is for a node whose folder cannot be opened. It has no seats to part, and no start for the request to name.
+func (s *server) shutDownWithoutDisk(data []byte, reply *transport.Reply) error {
+	var request protocol.ShutdownRequest
+	if _, err := request.UnmarshalMsg(data); err != nil {
+		return err
+	}
+	if request.Step != protocol.ShutdownExit {
+		return errStopped
+	}
+	defer s.exitWithCluster()
+	return finish(reply, &protocol.ShutdownReply{Done: true})
+}
+
+func (s *server) exitWithCluster() {
+	s.Logger.Info("stopping, as the cluster is shut down")
+	s.exit()
 }
 
 // within asks a question on the loop, at least once, until the answer is yes or the time is up.

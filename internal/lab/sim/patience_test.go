@@ -8,8 +8,8 @@ import (
 
 var patienceBugs = []plantedBug{
 	{
-		name: "count a silence from each start", file: "node/peers/hearsay.go", old: "return p.quiet + p.earlier",
-		new: "if BUG {\nreturn p.quiet\n}\nreturn p.quiet + p.earlier", story: "TestRestartsDoNotPutOffARepair",
+		name: "count a silence from each start", file: "node/peers/hearsay.go", old: "return p.seenAway() + p.earlier",
+		new: "if BUG {\nreturn p.seenAway()\n}\nreturn p.seenAway() + p.earlier", story: "TestRestartsDoNotPutOffARepair",
 	},
 	{
 		name: "forget in a restart that a zone was dark", file: "node/absences.go", old: "&& absence.SinceDark != nil",

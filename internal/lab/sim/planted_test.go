@@ -35,7 +35,7 @@ type plantedBug struct {
 	unchecked bool
 }
 
-var plantedBugs = slices.Concat(admissionBugs, namingBugs, pinBugs, sheddingBugs, ageBugs, windowBugs, sightingBugs, offerBugs, placementBugs, patienceBugs, shutdownBugs, orderingBugs, turnBugs, idsBugs, boundBugs, influxBugs, gatheringBugs, relayBugs, courierBugs, senderBugs, planBugs, rowBugs, districtBugs, stayBugs, invalidBugs, storedFigureBugs, changeBugs, backupBugs, bookBugs, probeBugs, upgradeBugs, conversionBugs, membershipBugs, spacingBugs, newcomerBugs, listingBugs, legacyBugs, otherBugs)
+var plantedBugs = slices.Concat(admissionBugs, namingBugs, pinBugs, pullPinBugs, sheddingBugs, ageBugs, windowBugs, sightingBugs, offerBugs, placementBugs, patienceBugs, shutdownBugs, orderingBugs, turnBugs, idsBugs, boundBugs, influxBugs, gatheringBugs, relayBugs, courierBugs, senderBugs, planBugs, rowBugs, districtBugs, stayBugs, invalidBugs, storedFigureBugs, changeBugs, backupBugs, bookBugs, probeBugs, upgradeBugs, conversionBugs, membershipBugs, spacingBugs, newcomerBugs, listingBugs, legacyBugs, otherBugs)
 
 var otherBugs = []plantedBug{
 	{
@@ -359,7 +359,7 @@ var otherBugs = []plantedBug{
 		new: "case v.lossy && !BUG:", story: "TestNoAnswerLooksWholeWhileALossIsBeingAccepted",
 	},
 	{
-		name: "vouch for a second start", file: "node/replica/farewell.go", old: "if f.Heir == 0 {", new: "if f.Heir == 0 || BUG {",
+		name: "vouch for a second start", file: "node/replica/farewell.go", old: "if f.isOpenTo(survey) {", new: "if f.isOpenTo(survey) || BUG {",
 		story: "TestAFarewellIsGoodForOneStart",
 	},
 	{

@@ -22,6 +22,10 @@ var shutdownBugs = []plantedBug{
 		new: "!BUG && at != s.log.Last()", story: "TestAStoredFarewellEndsWhenTheLogMoves",
 	},
 	{
+		name: "pass a farewell on from any start", file: "node/replica/farewell.go", old: "slices.Contains(uncleared, uint64(f.Heir))",
+		new: "(BUG || slices.Contains(uncleared, uint64(f.Heir)))", story: "TestAFarewellThatWasPassedOnIsGoodForOneStart",
+	},
+	{
 		name: "resume on two stored farewells", file: "node/replica/farewell.go", old: "!other.Stored.IsZero()",
 		new: "!BUG && !other.Stored.IsZero()", story: "TestTwoStoredFarewellsClearNoSeat",
 	},
@@ -143,10 +147,15 @@ func TestTwoStoredFarewellsClearNoSeat(t *testing.T) {
 	})
 }
 
-var shutdownRuns = flag.Uint64("shutdown-runs", 10, "seeds for TestShutdownsAndRestoresInAnyOrder")
+var shutdownRuns = flag.Uint64("shutdown-runs", 10, "seeds for the shutdowns and restores in any order")
 
 // Two machines are rolled back to any shutdown, again and again, while all are started, crashed and cut off at random.
-func TestShutdownsAndRestoresInAnyOrder(t *testing.T) {
+func TestShutdownsAndRestoresInAnyOrder(t *testing.T) { shutDownAndRestore(t, 0.8, false) }
+
+// Fewer machines run, so that many starts end uncleared. Most stop cleanly, and may be rolled back to that.
+func TestShutdownsCleanStopsAndRestoresInAnyOrder(t *testing.T) { shutDownAndRestore(t, 0.5, true) }
+
+func shutDownAndRestore(t *testing.T, startChance float64, cleanStops bool) {
 	t.Parallel()
 	for seed := range *shutdownRuns {
 		playSeed(t, seed, func(w *world) {
@@ -161,12 +170,17 @@ func TestShutdownsAndRestoresInAnyOrder(t *testing.T) {
 				for range 12 {
 					w.weather.cut = links{}
 					for _, m := range w.machines {
+						if cleanStops && m.process != nil && w.chance(0.4) {
+							if w.terminateInTurn(m); w.chance(0.5) {
+								images[m] = m.disk.Clone()
+							}
+						}
 						if w.chance(0.3) {
 							if m.stop(true); images[m] != nil && slices.Contains(restored, m) {
 								m.restore(images[m])
 							}
 						}
-						if w.chance(0.8) {
+						if w.chance(startChance) {
 							m.start()
 						}
 						if w.chance(0.1) {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -74,6 +75,27 @@ func TestAWokenProcessLosesNoWriteThatItsSuccessorSaved(t *testing.T) {
 		first.start()
 		w.requireHealth()
 		w.requireService("once the first has recovered")
+	})
+}
+
+func TestAWokenProcessWhoseAddressWasReusedIsToldToStartAgain(t *testing.T) {
+	script(t, func(w *world) {
+		w.holdDice(true)
+		first, restarted, _, _, _ := w.seatsInTurn()
+		wake := w.freezeAndReplace(first)
+		first.start()
+		if w.requireHealth(); w.chance(0.5) {
+			restarted.stop(false)
+			restarted.start()
+			w.requireHealth()
+		}
+		w.lossAccepted = true // so that only answers are checked, and not the logs
+		wake()
+		w.until("it is told", func() bool { return errors.Is(first.node.Refusal(), node.ErrDisplaced) })
+		first.stop(false) // as the server then does
+		first.start()
+		w.requireHealth()
+		w.requireService("once it has started again")
 	})
 }
 

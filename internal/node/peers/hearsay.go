@@ -15,6 +15,21 @@ type hearsay struct {
 	told map[string]time.Duration
 	// earlier is their lower median, since one teller may only have had a broken link.
 	earlier time.Duration
+	// excused is the part of the silence that this node has seen in which the peer was not yet missed.
+	excused time.Duration
+}
+
+// seenAway is the silence that counts, as far as this node has seen it.
+func (p *peer) seenAway() time.Duration { return max(p.quiet-p.excused, 0) }
+
+// Excuse leaves the silence so far out of Away, for each peer that this start has neither met nor been told of, and that is not missed yet.
+// After a shutdown, the first machine to start would otherwise report all others as long gone.
+func (t *Table) Excuse(isMissed func(name string) bool) {
+	for _, p := range t.sorted {
+		if p.watched && !p.answers && !p.met && p.told == nil && !isMissed(p.node.Name) {
+			p.excused = p.quiet
+		}
+	}
 }
 
 // HearAway takes one node's word on how long another has been silent, and reports whether that was news.
@@ -30,15 +45,15 @@ func (t *Table) HearAway(teller, name string, away time.Duration) bool {
 	if p.told == nil {
 		p.told = map[string]time.Duration{}
 	}
-	p.told[teller] = max(away-p.quiet, 0)
+	p.told[teller] = max(away-p.seenAway(), 0)
 	p.earlier = slices.Sorted(maps.Values(p.told))[(len(p.told)-1)/2]
 	return true
 }
 
-// Away is Silence, with the part that only others have seen.
+// Away is Silence, with the part that only others have seen, and without any that is excused.
 func (t *Table) Away(name string) time.Duration {
 	if p := t.byName[name]; p != nil && !p.answers {
-		return p.quiet + p.earlier
+		return p.seenAway() + p.earlier
 	}
 	return 0
 }
@@ -46,5 +61,5 @@ func (t *Table) Away(name string) time.Duration {
 // IsDated reports whether Away is worth telling. Just after a start it would only shorten what others have been told.
 func (t *Table) IsDated(name string) bool {
 	p := t.byName[name]
-	return p != nil && (p.met || p.told != nil || p.quiet >= toldWithin)
+	return p != nil && (p.met || p.told != nil || p.seenAway() >= toldWithin)
 }

@@ -19,6 +19,9 @@ import (
 //   - A survey asks them all, or counts those that it skips among the two lost disks.
 //   - An earlier use of the farewell had most of the same holders, and each vouches for one start only.
 //
+// A start that stops cleanly, and was never cleared, has acknowledged nothing. It says so on its own disk,
+// and a later start that has that disk takes its place with the holders. No rollback can make the note false.
+//
 // At a shutdown the holders stop too, and store what they hold. See shutdown.go.
 
 // farewells is a seat's part in the clean stops of the others, and in its own.
@@ -28,6 +31,8 @@ type farewells struct {
 	// own is the farewell that this seat has given, and vouched those that have come back to it, by their holders.
 	own     *Farewell
 	vouched map[cluster.SeatID]*Farewell
+	// uncleared means that the seat has come from the disk, and has not run since.
+	uncleared bool
 	// blindTo is the last index that this process has had only as part of a snapshot.
 	blindTo uint64
 	// missedTo is how far the range had committed when this seat resumed. A split up to there makes a seat that has yet to recover.
@@ -61,6 +66,7 @@ func (a Standing) equal(b Standing) bool {
 // part stops the seat for good, and draws up its farewell.
 func (s *seat) part() {
 	if s.recovery != nil {
+		s.partUncleared()
 		return
 	}
 	h := s.host
@@ -78,6 +84,35 @@ func (s *seat) part() {
 		}
 	}
 	s.farewells.own = f
+}
+
+// maxUncleared bounds seatMeta.Uncleared. A holder that was away for more starts than this vouches for none.
+const maxUncleared = 16
+
+// partUncleared leaves the seat's last farewell to its next start.
+func (s *seat) partUncleared() {
+	h := s.host
+	earlier, _ := s.meta.Uncleared.Get()
+	all := slices.Concat(earlier[max(0, len(earlier)+1-maxUncleared):], starts{uint64(h.Peers.Incarnation(h.Self.Name))})
+	if s.farewells.uncleared && s.meta.Uncleared.Set(h, all) == nil {
+		s.saveMeta()
+		s.raiseBarrier()
+	}
+}
+
+// encodeUncleared returns the Data of a survey.
+func (s *seat) encodeUncleared() (data []byte) {
+	if earlier, isSet := s.meta.Uncleared.Get(); isSet {
+		data, _ = earlier.MarshalMsg(nil) // cannot fail: they are plain numbers
+	}
+	return data
+}
+
+// isOpenTo reports whether a survey's asker may become the heir: there is none, or only one that was never cleared.
+func (f *keptFarewell) isOpenTo(survey *Message) bool {
+	var uncleared starts
+	_, err := uncleared.UnmarshalMsg(survey.Data)
+	return f.Heir == 0 || err == nil && slices.Contains(uncleared, uint64(f.Heir))
 }
 
 func (s *seat) sayFarewell() {
@@ -107,16 +142,16 @@ func (s *seat) keepFarewell(sender cluster.Seat, f *Farewell) {
 
 // vouch returns an asker's farewell, if all that this seat has seen says that it has not been cleared since.
 // It must see every survey that this seat answers. The asker's own request to rejoin is known by its nonce.
-func (s *seat) vouch(asker cluster.Seat, nonce uint64) *Farewell {
+func (s *seat) vouch(asker cluster.Seat, survey *Message) *Farewell {
 	f := s.farewells.kept[asker.Node.Name]
 	if f == nil {
-		return s.vouchFromDisk(asker)
+		return s.vouchFromDisk(asker, survey)
 	}
 	start := s.host.Peers.Incarnation(asker.Node.Name)
-	if f.Heir == 0 {
+	if f.isOpenTo(survey) {
 		f.Heir = start
 	}
-	if f.Heir != start || s.recovery != nil || !s.logBearsOut(f, nonce) {
+	if f.Heir != start || s.recovery != nil || !s.logBearsOut(f, survey.Rejoin) {
 		return nil
 	}
 	return &f.Farewell
@@ -142,7 +177,11 @@ func (s *seat) logBearsOut(kept *keptFarewell, nonce uint64) bool {
 func (s *seat) resume(holder cluster.SeatID, round uint64, f *Farewell, held *Holding) bool {
 	// A seat that has been stopped by a fence needs more than a current disk.
 	if f == nil || held == nil || s.clearedAt != 0 || s.state == nil || s.meta.Intact.Empty() || !slices.Contains(f.Voters, s.id) ||
-		!f.Standing.equal(s.standing()) || s.awaitsRoot() {
+		!f.Standing.equal(s.standing()) {
+		return false
+	}
+	if s.awaitsRoot() {
+		s.recovery.survey.premature = true
 		return false
 	}
 	// A start that has claimed a rank keeps it, so the holders must have heard of that.

@@ -209,6 +209,7 @@ func (h *Host) load(group *wal.Group) error {
 		return fmt.Errorf("the log is that of node %q, not %q; put back this folder's own identity.json, or empty it", own.Node.Name, h.Self.Name)
 	}
 	s := h.addSeat(meta)
+	s.farewells.uncleared = true
 	if len(group.Snapshot()) > 0 {
 		return s.restore(group.Snapshot())
 	}

@@ -37,7 +37,7 @@ const (
 	KindRejoin
 	KindAdmitted
 	// KindSurvey asks what the node holds of Route's range, in round Nonce, and
-	// gives the Forgotten seats. KindHolding answers it.
+	// gives the Forgotten seats. From version 7, Data may have the asker's seatMeta.Uncleared. KindHolding answers it.
 	KindSurvey
 	KindHolding
 	// KindFetch asks for the log from index Nonce on, as far as Position.

@@ -48,7 +48,12 @@ type seatMeta struct {
 	ClearedIn uint64
 	// Farewells are those that the seat held at a shutdown. They are never changed in place.
 	Farewells format.Field[format.V6, storedFarewells]
+	// Uncleared are the starts since the seat last ran that stopped cleanly, latest last. See farewell.go.
+	Uncleared format.Field[format.V7, starts]
 }
+
+// starts are incarnations of one node.
+type starts []uint64
 
 type storedFarewells []keptFarewell
 
@@ -56,7 +61,7 @@ type storedFarewells []keptFarewell
 type keptFarewell struct {
 	Seat     cluster.SeatID
 	Farewell Farewell
-	// Heir is the first later start that has asked, if any.
+	// Heir is the first later start that has asked, if any, but for those known never to have been cleared.
 	Heir peers.Incarnation
 }
 

@@ -341,6 +341,50 @@ func (z *plainseatMeta) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z starts) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendArrayHeader(o, uint32(len(z)))
+	for za0001 := range z {
+		o = msgp.AppendUint64(o, z[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *starts) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0002 > zf922a3e9limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap((*z)) >= int(zb0002) {
+		(*z) = (*z)[:zb0002]
+	} else {
+		(*z) = make(starts, zb0002)
+	}
+	for zb0001 := range *z {
+		(*z)[zb0001], bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, zb0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z starts) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize + (len(z) * (msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z storedFarewells) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendArrayHeader(o, uint32(len(z)))
@@ -477,23 +521,24 @@ type plainseatMeta seatMeta
 
 // MarshalMsg implements msgp.Marshaler
 func (z *seatMeta) MarshalMsg(b []byte) ([]byte, error) {
-	if z.Farewells.IsZero() {
+	if z.Farewells.IsZero() && z.Uncleared.IsZero() {
 		return (*plainseatMeta)(z).MarshalMsg(b)
 	}
-	return format.AppendExtended(b, (*plainseatMeta)(z), format.SlotOf(&z.Farewells))
+	return format.AppendExtended(b, (*plainseatMeta)(z), format.SlotOf(&z.Farewells), format.SlotOf(&z.Uncleared))
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *seatMeta) UnmarshalMsg(b []byte) ([]byte, error) {
 	var unset seatMeta
 	z.Farewells = unset.Farewells
+	z.Uncleared = unset.Uncleared
 	if !format.IsExtended(b) {
 		return (*plainseatMeta)(z).UnmarshalMsg(b)
 	}
-	return format.ReadExtended(b, (*plainseatMeta)(z), format.SlotOf(&z.Farewells))
+	return format.ReadExtended(b, (*plainseatMeta)(z), format.SlotOf(&z.Farewells), format.SlotOf(&z.Uncleared))
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *seatMeta) Msgsize() int {
-	return format.SizeExtended((*plainseatMeta)(z), format.SlotOf(&z.Farewells))
+	return format.SizeExtended((*plainseatMeta)(z), format.SlotOf(&z.Farewells), format.SlotOf(&z.Uncleared))
 }

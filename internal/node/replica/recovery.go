@@ -223,6 +223,10 @@ func (s *seat) run() {
 		s.meta.Intact = s.state.Descriptor.Span
 		s.saveMeta()
 	}
+	if s.farewells.uncleared = false; !s.meta.Uncleared.IsZero() {
+		s.meta.Uncleared = format.Field[format.V7, starts]{}
+		s.saveMeta()
+	}
 	s.logger.Debug("cleared", "last", s.log.Last())
 	s.startRaft()
 	s.postponeCampaign() // a leader, if there is one, is about to be heard

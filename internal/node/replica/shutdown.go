@@ -119,13 +119,13 @@ func (s *seat) dropStoredFarewells() {
 }
 
 // vouchFromDisk is vouch for a farewell of before this start. Its answer must wait for storedTicket.
-func (s *seat) vouchFromDisk(asker cluster.Seat) *Farewell {
+func (s *seat) vouchFromDisk(asker cluster.Seat, survey *Message) *Farewell {
 	stored, start := s.storedFarewells(), s.host.Peers.Incarnation(asker.Node.Name)
 	at := slices.IndexFunc(stored, func(f keptFarewell) bool { return f.Seat == asker.ID })
 	if at < 0 {
 		return nil
 	}
-	if stored[at].Heir == 0 {
+	if stored[at].Heir != start && stored[at].isOpenTo(survey) {
 		stored = slices.Clone(stored)
 		stored[at].Heir = start
 		s.saveFarewells(stored)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"meterline/internal/cluster"
@@ -15,4 +16,15 @@ func (h *Host) CountSilent(while time.Duration) (ranges, silent int) {
 		}
 	}
 	return len(h.ordered), silent
+}
+
+// Misses reports whether a node has a seat in a range that is running here. Until then, nothing could have replaced it.
+func (h *Host) Misses(name string) bool {
+	return slices.ContainsFunc(h.ordered, func(s *seat) bool {
+		if s.recovery != nil {
+			return false
+		}
+		_, seated := s.known().SeatOn(name)
+		return seated
+	})
 }

@@ -37,6 +37,8 @@ type survey struct {
 	holdings map[string]*Holding
 	// unsettled means that this round met a new node or a new incarnation.
 	unsettled bool
+	// premature means that this round has had a farewell which came before the root range had run, and so was of no use.
+	premature bool
 	// pointer is the best log of any round, which says whom to ask.
 	pointer *Holding
 	// refusal is why the last settled round could not clear the seat.
@@ -49,7 +51,7 @@ type survey struct {
 }
 
 func (v *survey) restart(round uint64) {
-	v.round, v.holdings, v.unsettled = round, map[string]*Holding{}, false
+	v.round, v.holdings, v.unsettled, v.premature = round, map[string]*Holding{}, false, false
 	if v.starts == nil {
 		v.starts = map[string]peers.Incarnation{}
 	}
@@ -121,7 +123,7 @@ func (h *Host) answerSurvey(from cluster.Node, m *Message) {
 		}
 		held = s.holding()
 		held.Recorded = recorded
-		if farewell = s.vouch(cluster.Seat{ID: m.From, Node: from}, m.Rejoin); !h.Durable(s.farewells.storedTicket) {
+		if farewell = s.vouch(cluster.Seat{ID: m.From, Node: from}, m); !h.Durable(s.farewells.storedTicket) {
 			return // after a power cut this disk would vouch for another start
 		}
 	} else if route, overruled := h.overruling(&m.Route.Descriptor); overruled {
@@ -176,6 +178,9 @@ func (s *seat) unheard() []cluster.Seat {
 }
 
 func (s *seat) askSurvey() {
+	if v := &s.recovery.survey; v.premature && !s.awaitsRoot() {
+		v.restart(v.round + 1)
+	}
 	if len(s.unheard()) == 0 && s.concludeSurvey() {
 		return
 	}
@@ -183,7 +188,7 @@ func (s *seat) askSurvey() {
 	s.recovery.survey.asked = s.unheard()
 	for _, other := range s.recovery.survey.asked {
 		s.sendTo(other, Message{
-			Kind: KindSurvey, Nonce: s.recovery.survey.round, Route: &route, Rejoin: s.recovery.nonce,
+			Kind: KindSurvey, Nonce: s.recovery.survey.round, Route: &route, Rejoin: s.recovery.nonce, Data: s.encodeUncleared(),
 			Forgotten: s.gone, Lossy: s.recovery.survey.lossy, Position: s.recovery.survey.unmarked,
 		})
 	}

@@ -23,6 +23,7 @@ const (
 type ShutdownRequest struct {
 	Step ShutdownStep
 	// Start is that of the RosterReply. A request that arrives late must not stop a later one.
+	// A node whose disk has failed has none, and obeys any ShutdownExit.
 	Start uint64
 }
 

@@ -74,6 +74,8 @@ spec:
           env:
             - name: POD
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
+            # Kubernetes restarts a container that exits, which would undo `meterline shutdown`.
+            - {name: METERLINE_LINGER, value: "true"}
             {{- with $.Values.node.env }}{{ toYaml . | nindent 12 }}{{ end }}
           ports:
             - {name: tcp, containerPort: 8420}

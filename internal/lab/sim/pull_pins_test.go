@@ -1,0 +1,134 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"meterline/internal/caller/query"
+	"meterline/internal/caller/read"
+	"meterline/internal/caller/route"
+	"meterline/internal/caller/settle"
+	"meterline/internal/node/pins"
+	"meterline/internal/node/replica"
+	"meterline/internal/points/declared"
+	"meterline/internal/points/keys"
+	"meterline/internal/points/plan"
+)
+
+func (w *world) restartEachCleanly() {
+	for _, m := range w.machines {
+		w.terminateInTurn(m)
+		m.start()
+		w.until("it is cleared", m.node.Cleared)
+	}
+}
+
+func (m *mirror) requireAll(points []point) {
+	for _, p := range points {
+		if !isIn(m.points, p) {
+			m.w.failf("the mirror lacks %v", p)
+		}
+	}
+}
+
+func TestAPullOutlastsARollingRestart(t *testing.T) {
+	script(t, func(w *world) {
+		w.splitAt(pointsRange, keys.Feeders("3", "3").Start)
+		m, points := w.newMirror(), w.spread()
+		w.complain(w.write(w.newClient(), points))
+		w.complain(m.pullAround(func() {
+			w.restartEachCleanly()
+			w.complain(w.write(w.newClient(), w.spread()))
+		}))
+		m.requireAll(points)
+		w.complain(m.catchUp())
+		w.requireNoPins()
+	})
+}
+
+// beginPull is begin for a pull with no cursor.
+func (e *export) beginPull() *export {
+	of := plan.Select{All: true, Channels: []string{new(joiners).point("", 0, 0).Channel}, To: keys.MaxTime}
+	e.runErrand(time.Hour, func(c settle.Cluster) {
+		e.errand = c.(*errand)
+		pull := query.Changes(context.Background(), e.analyst, of, "")
+		for pull.Next() {
+			eachPoint(pull.Columns(), func(p point, value float64) { e.readings = append(e.readings, reading{p, value}) })
+			for e.rows++; e.rows >= e.allow && !e.errand.done; e.rest(50 * time.Millisecond) {
+				e.begun = true
+			}
+		}
+		e.err = pull.Err()
+	}, func() { e.ended = true })
+	return e
+}
+
+func TestASlowPullOutlastsTheMovesOfAllItsKeepers(t *testing.T) {
+	const limit = 20 * time.Second
+	tellPinned(t, pins.Limits{Queries: 9, SnapshotBytes: 1 << 20, Erasure: limit}, func(w *world, s *pinnedStage) {
+		w.runFor(3 * time.Second) // for the flush
+		e, r := s.newExport(1).beginPull().awaitPause(), s.last()
+		for _, keeper := range append(r.keepers, r.leader) {
+			w.insist(r.ID, "a keeper has become a witness", func(t *target) bool {
+				seat, _ := t.SeatOn(keeper.self.Name)
+				t.order(func(led *replica.LedRange) bool {
+					return !seat.Keeper || led.SetKeeper(seat.ID, false) || len(t.witnesses) == 2 && led.SetKeeper(t.seatOf(t.witnesses[0]), true)
+				})
+				return !seat.Keeper && len(t.Former) == 0
+			})
+		}
+		w.runFor(2 * limit)
+		e.require(s.point("", 8, 0), s.far)
+		w.requireNoPins()
+	})
+}
+
+func TestAPullThatHasLostItsPinsGivesTheDeleteOfACorrectedPoint(t *testing.T) {
+	script(t, func(w *world) {
+		m, lone := w.newMirror(), w.spread()[:1]
+		lone[0].Meter = "lone"
+		w.hireAdmin()
+		w.complain(w.write(w.clients[0], lone))
+		w.complain(m.catchUp())
+		w.complain(w.write(w.clients[0], lone))
+		w.complain(m.pullAround(func() {
+			w.restartEachCleanly()
+			meter := read.Request{Spans: []keys.Span{keys.Meter(lone[0].Feeder, lone[0].Meter)}, From: keys.MinTime, To: keys.MaxTime}
+			w.complain(w.await(func(then func(error)) { w.admin.delete(meter, then) }))
+		}))
+		if isIn(m.points, lone[0]) {
+			w.failf("the mirror has neither the correction nor the delete")
+		}
+	})
+}
+
+func TestAPullThatHasLostItsPinsFailsIfAReadingHasMoved(t *testing.T) {
+	script(t, func(w *world) {
+		j, m := w.newJoiners(declared.IDsUndeclared), w.caughtUpMirror()
+		write := func(feeder string) {
+			j.insist("writing", func(c *client, then func(error)) { j.write(c, []point{j.point(feeder, 0, 1)}, then) })
+		}
+		write("")
+		if err := m.pullAround(func() { w.restartEachCleanly(); write("20") }); !errors.Is(err, route.ErrUnavailable) || !says(err, "had lost its pins") {
+			w.failf("the pull ends with %v", err)
+		}
+		w.complain(m.catchUp())
+	})
+}
+
+var pullPinBugs = []plantedBug{
+	{
+		name: "fail a pull that loses its pins", file: "caller/query/pullpins.go", old: "Forgoable = true",
+		new: "Forgoable = !BUG", story: "TestASlowPullOutlastsTheMovesOfAllItsKeepers",
+	},
+	{
+		name: "ask no second time in a pull that has lost its pins", file: "caller/query/pullpins.go", old: `p.run.pins.Forgone() == ""`,
+		new: `(BUG || p.run.pins.Forgone() == "")`, story: "TestAPullThatHasLostItsPinsGivesTheDeleteOfACorrectedPoint",
+	},
+	{
+		name: "check no pull that has lost its pins", file: "caller/query/changes.go", old: `case p.run.pins.Forgone() != "":`,
+		new: `case !BUG && p.run.pins.Forgone() != "":`, story: "TestAPullThatHasLostItsPinsFailsIfAReadingHasMoved",
+	},
+}
