@@ -7,7 +7,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"time"
 
 	"meterline/internal/base/safetext"
 	"meterline/internal/points/keys"
@@ -102,49 +101,10 @@ func (f Folder) check(what string, limit int, o *Options) error {
 	return keys.CheckName(what, f.Value, limit)
 }
 
-var (
-	calendarName = regexp.MustCompile(`^(year|yr|yyyy|quarter|month|mm|yearmonth|ym|week|day|dd|dt|ds|jahr|monat)$`)
-	// A number under these names can only be part of a time. Under period, slot or interval it may also be a tariff, or the readings' length.
-	hourName   = regexp.MustCompile(`^((settlement|trading)(period|interval|slot)(no|nr|num|number|id|index)?|(start|end)?hour|he|hh|halfhour|quarterhour|hourending|hourofday|hr|stunde|hhmm|clock|uhrzeit|dayof(week|month|year))$`)
-	minuteName = regexp.MustCompile(`^(minute|second)$`)
-	// datedText begins with a year, as 2026-01 and 2026Q1 do, or is a Unix time.
-	datedText = regexp.MustCompile(`^((19|20)\d\d(\D|$|\d\d)|\d{9})`)
-)
-
-// repeatsTime reports whether a folder says only when its readings are, which their rows say too.
-func (l *layout) repeatsTime(f Folder) bool {
-	switch name := plainName(f.Name); {
-	case calendarName.MatchString(name), isWrittenTime(f.Value):
-		return true
-	case hourName.MatchString(name):
-		return hasDigit(f.Value)
-	case minuteName.MatchString(name):
-		wholeHours := l.clockColumn == none && !l.slotted && l.nearlyAll(l.timeColumn, func(cell string) bool { return l.clockOf(cell)%int64(time.Hour) == 0 })
-		return isDigits(f.Value) && (strings.Trim(f.Value, "0") == "" || !wholeHours)
-	}
-	return f.isNamedLikeTime() && (isClock(f.Value) || datedText.MatchString(f.Value))
-}
-
-func (f Folder) isNamedLikeTime() bool {
-	return partName.MatchString(plainName(f.Name)) || mentionsTime(f.Name)
-}
-
 func (f Folder) namesTariff() bool {
 	return slices.ContainsFunc(wordsOf(f.Name), func(word string) bool {
 		return slices.Contains([]string{"tariff", "tarif", "tou", "rate", "band"}, word)
 	})
-}
-
-// lacksClockOf reports whether a folder seems to have a time of day, and the rows only dates.
-func (l *layout) lacksClockOf(f Folder) bool {
-	name := plainName(f.Name)
-	isPart := partName.MatchString(name) && !calendarName.MatchString(name)
-	if l.clockColumn != none || l.slotted || !isPart && (!mentionsTime(f.Name) || !isClock(f.Value)) {
-		return false
-	}
-	// A table that has whole times has some at midnight too, in a folder such as hour=0.
-	pastMidnight := (isClock(f.Value) || isDigits(f.Value) && len(f.Value) <= len("hhmm")) && strings.Trim(f.Value, "0:") != ""
-	return l.nearlyAll(l.timeColumn, isBareDate) || pastMidnight && l.hasOnlyMidnights()
 }
 
 // leaveOutFolder refuses one that may say whose, which or when the readings are. No one file can show that it is the same for all.
@@ -157,6 +117,10 @@ func (l *layout) leaveOutFolder(f Folder, o *Options) error {
 	case l.lacksClockOf(f):
 		return fmt.Errorf("%s seems to hold the time of day, which is not read from a folder; write it into the files, or pass --ignore-column %s", f, f.Name)
 	case l.repeatsTime(f):
+		return l.leaveOutTime(f, o)
+	case l.givesZone(f, o):
+		return fmt.Errorf("%s gives the times' zone, which is not read from a folder; name it with --tz, and pass --ignore-column %s", f, f.Name)
+	case zoneName.MatchString(name):
 		return nil
 	case scaleName.MatchString(name) && f.Value != "1" && f.Value != "1.0":
 		return fmt.Errorf("%s would scale the values; multiply them first, or pass --ignore-column %s to save them as written", f, f.Name)

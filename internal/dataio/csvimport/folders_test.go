@@ -3,11 +3,17 @@ package csvimport
 import (
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestFoldersThatPartitionATable(t *testing.T) {
 	const lone, named, long = "meter,time,value\n1,1767225600,5\n", "meter,time,kwh\n1,1767225600,5\n", "meter,channel,time,value\n1,kw,1767225600,5\n"
 	const at, noMeter = " 2026-01-01T00:00:00 5", "time,kwh\n1767225600,5\n"
+	const loaded, local = "meter,loaded_at,kwh\n1,2026-01-01T00:00:00Z,5\n", "meter,time,kwh\n1,2026-01-01 00:00:00,5\n"
+	london, err := time.LoadLocation("Europe/London")
+	if err != nil {
+		t.Fatal(err)
+	}
 	for _, c := range []struct {
 		folders, text string
 		options       Options
@@ -23,7 +29,24 @@ func TestFoldersThatPartitionATable(t *testing.T) {
 		{"channel=kwh/register=2", lone, Options{ChannelColumns: []string{"register"}}, "/1/kwh.2" + at},
 		{"site=a", noMeter, Options{MeterColumn: "site"}, "/a/kwh" + at},
 		{"what=volts", lone, Options{IgnoreColumns: []string{"what"}}, "/1/value" + at},
+		{"ingest_date=2026-02-01", named, Options{}, "/1/kwh" + at},
+		{"dt=2026-02-01", named, Options{}, "/1/kwh" + at},
+		{"read_date=2025-12-31", named, Options{}, "/1/kwh" + at},
+		{"read_date=2025-12-13", loaded, Options{TimeColumns: []string{"loaded_at"}}, "/1/kwh" + at},
+		{"timezone=America%2FChicago", named, Options{}, "/1/kwh" + at},
+		{"tz=UTC", local, Options{}, "/1/kwh" + at},
+		{"tz=Europe%2FLondon", local, Options{Zone: london}, "/1/kwh" + at},
 
+		{"read_date=2025-12-13", loaded, Options{}, "!--time-column"},
+		{"read_date=2025-12-31", loaded, Options{}, "!--time-column"},
+		{"year=2025/month=12/day=31", loaded, Options{}, "!--time-column"},
+		{"read_date=2025-12-13", named, Options{}, "!--time-column"},
+		{"month=2025-11", named, Options{}, "!--time-column"},
+		{"timezone=America%2FChicago", local, Options{}, "!--tz"},
+		{"timezone=America%2FChicago", local, Options{Zone: london}, "!--tz"},
+		{"tz=UTC", local, Options{Zone: london}, "!--tz"},
+		{"zone=EST", local, Options{}, "!--tz"},
+		{"is_dst=true", local, Options{}, "!--tz"},
 		{"what=volts", lone, Options{}, "!--channel-column what"},
 		{"register=2", named, Options{}, "!--channel-column register"},
 		{"side=export", long, Options{}, "!--channel-column side"},
