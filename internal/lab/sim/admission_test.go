@@ -13,8 +13,8 @@ import (
 // admissionBugs each remove a part of the overload control.
 var admissionBugs = []plantedBug{
 	{
-		name: "let all of a flood in", file: "base/flow/window.go", old: "case float64(w.out.size) < w.width",
-		new: "case BUG || float64(w.out.size) < w.width", story: "TestAnOverloadedRangeKeepsItsLeaderAndSpreads/5",
+		name: "let all of a flood in", file: "base/flow/window.go", old: "case !w.isFull(now, t.lane)",
+		new: "case BUG || !w.isFull(now, t.lane)", story: "TestAnOverloadedRangeKeepsItsLeaderAndSpreads/5",
 	},
 	{
 		name: "keep a place while waiting for a dead range", file: "base/flow/window.go", old: "t != nil && (now-t.since > Memory",
