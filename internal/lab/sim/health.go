@@ -34,8 +34,10 @@ func (w *world) trouble() string {
 		}
 		next = route.Span.End
 		for _, m := range w.running() {
-			own, _ := m.node.Seats.Route(route.ID)
-			route.Floor = max(route.Floor, own.Floor) // a keeper that is behind knows only an old one
+			// A keeper that is behind knows only an old floor. But a first range that was founded again has begun a new log.
+			if own, _ := m.node.Seats.Route(route.ID); route.ID != cluster.RootRange || own.Epoch >= route.Epoch {
+				route.Floor = max(route.Floor, own.Floor)
+			}
 		}
 		if problem := w.rangeTrouble(&route); problem != "" {
 			return fmt.Sprintf("range %s: %s", route.ID, problem)
