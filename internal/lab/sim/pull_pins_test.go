@@ -121,7 +121,7 @@ func TestAPullThatHasLostItsPinsFailsIfAReadingHasMoved(t *testing.T) {
 var pullPinBugs = []plantedBug{
 	{
 		name: "fail a pull that loses its pins", file: "caller/query/pullpins.go", old: "Forgoable = true",
-		new: "Forgoable = !BUG", story: "TestASlowPullOutlastsTheMovesOfAllItsKeepers",
+		new: "Forgoable = !BUG", story: "TestAPullOutlastsARollingRestart",
 	},
 	{
 		name: "ask no second time in a pull that has lost its pins", file: "caller/query/pullpins.go", old: `p.run.pins.Forgone() == ""`,
