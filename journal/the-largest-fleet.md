@@ -47,3 +47,10 @@ In the burst the drivers were the limit: 42% computing, 19% sending and 14% with
 
 The recorder found no lost point and no wrong answer in 77,720 calls. **187 of its 65,394 owed calls failed,** 184 of them in the first 30 s, with no fault. Its own range was being split and moved then, and 140 of the errors name one busy server.
 Ten servers had passed the same record with no violation.
+
+## A second cold start, commit 9340d4c5
+
+**The question.** In the model, passing over slow gatherers and couriers took the share saved from 19 to 84% up to 98%. Does it end the collapse on machines? These were other machines, and the drivers had three cores.
+
+**It was not reached: 12 of 28,000 batches were saved.** The load began 14 s after the cluster was founded. Presplitting began 3 s later, but the first ranges' five nodes were then full of others' connections and calls, and lost their leaders.
+They were 1% idle: 5% computing, 57% sending and 38% withheld. The other servers were 39% idle. The first run's plan had won that race.

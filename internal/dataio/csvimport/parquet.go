@@ -77,6 +77,9 @@ func openParquet(in io.ReaderAt, size int64) (*parquetFile, error) {
 	for _, column := range f.Root().Columns() {
 		f.names, f.columns = append(f.names, strings.TrimSpace(column.Name())), append(f.columns, parquetColumnOf(column, bySpark))
 	}
+	if err := f.heedFrameTypes(); err != nil {
+		return nil, err
+	}
 	long := strings.Split(exportHeader, ",")
 	if len(f.names) < len(long) || !slices.Equal(f.names[:len(long)], long) {
 		return f, nil

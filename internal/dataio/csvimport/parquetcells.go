@@ -2,6 +2,7 @@ package csvimport
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"math"
 	"math/big"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/deprecated"
 	"github.com/parquet-go/parquet-go/format"
 
 	"meterline/internal/base/safetext"
@@ -61,6 +63,9 @@ func parquetColumnOf(column *parquet.Column, bySpark bool) parquetColumn {
 			parquet.Boolean: truthCells, parquet.Int32: integerCells, parquet.Int64: integerCells, parquet.Int96: timeCells,
 			parquet.Float: floatCells, parquet.Double: floatCells, parquet.ByteArray: textCells,
 		}[c.stored], !bySpark
+		if converted := column.Type().ConvertedType(); converted != nil && *converted == deprecated.Interval {
+			c.kind = clockCells
+		}
 	case *format.StringType, *format.EnumType, *format.NullType:
 		c.kind = textCells
 	case *format.UUIDType:
@@ -159,8 +164,20 @@ func (c *parquetColumn) instant(cell *parquet.Value) (seconds, nanos int64) {
 		seconds, nanos = floorDivide(int64(parts[1])<<32|int64(parts[0]), perSecond)
 		return seconds + (int64(int32(parts[2]))-julianEpoch)*daySeconds, nanos
 	}
+	if c.stored == parquet.FixedLenByteArray {
+		return intervalOf(cell.ByteArray())
+	}
 	seconds, nanos = floorDivide(c.integer(cell), perSecond/c.unit)
 	return seconds, nanos * c.unit
+}
+
+// intervalOf takes months, days and milliseconds. One with months is no time of day, and gives a negative.
+func intervalOf(stored []byte) (seconds, nanos int64) {
+	if len(stored) != 12 || binary.LittleEndian.Uint32(stored) != 0 {
+		return -1, 0
+	}
+	seconds, millis := floorDivide(int64(binary.LittleEndian.Uint32(stored[8:])), 1e3)
+	return seconds + int64(binary.LittleEndian.Uint32(stored[4:]))*daySeconds, millis * 1e6
 }
 
 func floorDivide(n, by int64) (quotient, rest int64) {

@@ -53,8 +53,26 @@ func TestTimesInINT96(t *testing.T) {
 	}
 }
 
+func TestTypesThatParquetLacksAreNotReadings(t *testing.T) {
+	for name, want := range map[string]string{
+		"duckdb-interval":    "14/8812/kwh 01-13T00:30:00 1.5; 14/8812/kwh 01-13T01:00:00 3; 14/8812/kwh 01-13T01:30:00 4.5",
+		"pandas-timedelta":   "/8812/kwh 01-13T00:30:00 1.5",
+		"polars-duration":    "/8812/kwh 01-13T00:30:00 1.5",
+		"pandas-period":      "/8812/kwh 01-13T10:00:00 1.5",
+		"pandas-range-index": `pandas has not stored the index "feeder" as a column; write the file with index=True`,
+	} {
+		got, err := importParquet(writtenBy(t, name), Options{})
+		if err != nil {
+			got = err.Error()
+		}
+		if got != want {
+			t.Errorf("%s: got %s", name, got)
+		}
+	}
+}
+
 func TestADamagedFileOfOddPagesCausesNoPanic(t *testing.T) {
-	for _, name := range []string{"duckdb-wide-deltas", "pyarrow-int96"} {
+	for _, name := range []string{"duckdb-wide-deltas", "pyarrow-int96", "duckdb-interval", "polars-duration"} {
 		refused := 0
 		for at := range len(writtenBy(t, name)) {
 			bad := writtenBy(t, name)
