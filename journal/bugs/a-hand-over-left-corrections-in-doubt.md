@@ -8,8 +8,11 @@
 
 **Fix.** That answer names the series that were left out, and the gatherer doubts only the rest. It needs no new field.
 
-**Not taken.** A hand-over that waits until its entries are committed. That would end the case below too, but lengthens every hand-over, and was not tried.
+**New readings** in such an entry were still in doubt. If someone corrected or deleted one before the gatherer's next flight, its write would end as unknown, though no node had failed.
+So a planned hand-over now first stops proposing, and waits up to 0.2 s for its gathered entries to commit. It costs writes one commit more, and only where such entries are on their way. An unfit leader does not wait.
 
-**What remains.** A new reading in such an entry is truly in doubt. If someone corrects or deletes it before the gatherer's next flight, its write ends as unknown, though no node failed. That was only inferred.
+**Not taken.** A deposed leader could hold its answers until it applies those entries as a follower. That has no bound either, and would keep the writes' memory beyond the lead.
 
-**Tests.** `TestAHandOverLeavesNoCorrectionInDoubt`, with a planted bug, and `TestScatteredCorrectionsEndKnownWhileRangesSplitMoveAndChangeLeaders`, which found it.
+**What remains.** The same, if a commit takes over 0.2 s.
+
+**Tests.** `TestAHandOverLeavesNoCorrectionInDoubt` and `TestAHandOverWaitsForAddsThatAreAboutToCommit`, each with a planted bug, and `TestScatteredCorrectionsEndKnownWhileRangesSplitMoveAndChangeLeaders`, which found it.

@@ -37,6 +37,10 @@ var senderBugs = []plantedBug{
 		new: "if BUG {\nparts[0].Doubt = max(parts[0].Doubt, r.doubt)\n}\nr.doubt, r.parts = parts[0].Doubt,", story: "TestADoubtInOneSpanStopsNoCorrectionInAnother",
 	},
 	{
+		name: "pass the lead on before adds commit", file: "node/replica/succession.go", old: "never; planned {",
+		new: "never; !BUG && planned {", story: "TestAHandOverWaitsForAddsThatAreAboutToCommit",
+	},
+	{
 		name: "doubt what a leader has left out", file: "caller/gather/landing.go", old: "position); !leftOut {",
 		new: "position); BUG || !leftOut {", story: "TestAHandOverLeavesNoCorrectionInDoubt",
 	},
@@ -240,8 +244,14 @@ func TestACorrectionThatIsRefiledBesideAPointInDoubtIsSaved(t *testing.T) {
 	must(t, refile(true))
 }
 
-// The entry with the write's new readings is on only two disks when the lead is passed on.
-func TestAHandOverLeavesNoCorrectionInDoubt(t *testing.T) {
+func TestAHandOverLeavesNoCorrectionInDoubt(t *testing.T) { handOver(t, 400*time.Millisecond, true) }
+
+func TestAHandOverWaitsForAddsThatAreAboutToCommit(t *testing.T) {
+	handOver(t, 100*time.Millisecond, false)
+}
+
+// The entry with the write's new readings is on only two disks when the lead is to be passed on.
+func handOver(t *testing.T, stall time.Duration, leavesDoubt bool) {
 	byRelay.gatheredAndCarried(t, func(w *world) {
 		old := w.spread()
 		w.complain(w.write(w.newClient(), old))
@@ -257,16 +267,19 @@ func TestAHandOverLeavesNoCorrectionInDoubt(t *testing.T) {
 				deliver(frame, report)
 			}
 			for _, m := range append(r.witnesses, r.keepers[1]) {
-				m.stalledUntil = w.now + 100*time.Millisecond
+				m.stalledUntil = w.now + stall
 			}
 			w.after(30*time.Millisecond, func() {
 				r.order(func(led *replica.LedRange) bool { return led.Transfer(r.seatOf(r.keepers[0])) })
 			})
 			return false
 		}
-		if w.complain(w.write(w.newClient(), append(w.spread()[1:], old[0]))); !unknown {
+		if w.complain(w.write(w.newClient(), append(w.spread()[1:], old[0]))); leavesDoubt && !unknown {
 			w.failf("the story is stuck before a leader leaves a piece unknown")
+		} else if unknown && !leavesDoubt {
+			w.failf("a hand-over has left a piece unknown")
 		}
+		w.until("the lead is passed on", func() bool { return w.settled(pointsRange).leader != r.leader })
 		w.readOften()
 	})
 }

@@ -57,6 +57,9 @@ type leader struct {
 	// outrankedTicks counts those in a row at which a fitter seat could have been elected.
 	outrankedTicks int
 	transferAt     time.Duration
+	// heir, unless zero, is to get the lead by heirBy.
+	heir   cluster.SeatID
+	heirBy time.Duration
 	// ticksFrom is when Raft begins to time a transfer. One that it gave up too soon would depose this seat for an heir that cannot win.
 	ticksFrom time.Duration
 	// linksChangedAt is when a seat last reported hearing more or fewer of the others.
@@ -138,7 +141,7 @@ func (s *seat) tickLeader() {
 		s.resign()
 		return
 	}
-	if s.advanceTurns(); len(l.queued) > 0 || !l.deletes.IsIdle() {
+	if s.advanceTurns(); len(l.queued) > 0 || !l.deletes.IsIdle() || l.heir != 0 {
 		s.touch()
 	}
 	// Raft turns a change of voters that it declines into an empty entry, and says nothing.

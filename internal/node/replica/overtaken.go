@@ -22,7 +22,7 @@ func (w *Write) ordered() bool {
 // commitToProposeOn returns the commit index, if the seat has applied all that earlier leaders committed and is not handing over.
 func (s *seat) commitToProposeOn() (commit uint64, ok bool) {
 	status := s.raft.BasicStatus()
-	return status.GetCommit(), status.RaftState == raft.StateLeader && status.LeadTransferee == raft.None &&
+	return status.GetCommit(), status.RaftState == raft.StateLeader && status.LeadTransferee == raft.None && s.leader.heir == 0 &&
 		status.GetTerm() == s.leader.term && s.state.Applied.Term == s.leader.term
 }
 

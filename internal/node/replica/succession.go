@@ -2,6 +2,7 @@ package replica
 
 import (
 	"math/rand/v2"
+	"slices"
 
 	"meterline/internal/cluster"
 )
@@ -112,14 +113,34 @@ func (s *seat) transfer(to cluster.SeatID) bool {
 	if now < l.transferAt || !s.couldElect() {
 		return false
 	}
-	if self, _ := s.state.Descriptor.Seat(s.id); s.fitness(self) >= outgoing && l.deletes.PutsOff(now) {
+	self, _ := s.state.Descriptor.Seat(s.id)
+	planned := s.fitness(self) >= outgoing
+	if planned && l.deletes.PutsOff(now) {
 		return false
+	}
+	if l.heir, l.heirBy, l.transferAt = to, now, never; planned {
+		l.heirBy += addsAwaited
+	}
+	s.passLeadIfDue()
+	s.touch()
+	return true
+}
+
+// addsAwaited is how long a planned transfer waits for gatherers' adds to commit. A leader that is deposed first leaves them in doubt.
+const addsAwaited = 2 * busyBeat
+
+func (s *seat) passLeadIfDue() {
+	l, now := s.leader, s.host.now
+	hasAdds := func(p proposal) bool {
+		return slices.ContainsFunc(p.writes, func(w Write) bool { return w.isGathered() && !w.answered })
+	}
+	if l.heir == 0 || now < l.heirBy && slices.ContainsFunc(l.proposed, hasAdds) {
+		return
 	}
 	// Writes wait during a transfer, in takeEntry, so one that fails is not repeated at once.
 	l.ticksFrom = now + min(2*s.roundTrip(), idleBeat)
 	l.transferAt = l.ticksFrom + 3*transferBeats*busyBeat
 	s.host.Peers.NoteWork(now) // Raft times a transfer in ticks
-	s.raft.TransferLeader(uint64(to))
-	s.touch()
-	return true
+	s.raft.TransferLeader(uint64(l.heir))
+	l.heir = 0
 }

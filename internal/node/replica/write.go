@@ -328,6 +328,7 @@ func (s *seat) proposeWrites() {
 		return
 	}
 	defer s.advanceTurns()
+	s.passLeadIfDue()
 	s.leader.deletes.Advance(s.host.now)
 	q, limit := &s.leader.writeQueue, s.host.Tuning.MessageBytes
 	// Raft could bound what is uncommitted, but would then decline the split that relieves the range.
