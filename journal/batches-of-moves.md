@@ -38,3 +38,6 @@ The Go client, on one core, took 2.1, 6.8 and 7.6 s for 24,000, and 5.9, 10.4 an
 A sender that hangs up before the answer still gets nowhere with corrections.
 
 **What failed.** The first version panicked in one of 152 seeds, where strides of one meter met a range that had named a familiar entry twice.
+
+**One meter on several feeders** still takes its turns one after another, which can use up a caller's own deadline. By the code, each costs five syncs in a row: the entry, the yield, the points, the amendment and the payment.
+To list all entries at once would save one of five, where the known bug's test needs half. Turns for different times cannot overlap either, since a yield voids any registration from before it. Neither was built.

@@ -66,6 +66,7 @@ That may register, take the turn and leave a debt. The write ends as unknown if 
 | **This holds for every refusal,** not only for a different value or an old era. | `PLAIN_WHEN_SENT_BACK` | Either of those, after a refusal that says nothing of the value or the era. |
 | **The direct add is held to a second fence, for removals alone.** | `OVERLOOKS_REMOVAL` | It is saved, deleted, found absent and saved again. |
 | It passes that fence if its leader knows that [nothing wrote the key](bugs/an-earlier-delete-left-points-in-doubt.md) between the era's start and the removal. A new leader does not. | `NEW_LEADER_TRACES` | The same. |
+| A leader that cannot compare takes it only if nothing has written the key since then at all. | `TRACES_NO_WRITE` | Either of the first two. |
 | **An offer that a gatherer still works on is in doubt,** though it has been answered. | `AGAIN_IS_UNSAVED` | A write is refused with "nothing was saved", and is then saved. |
 
 The first wording ended a write as unknown whenever a point in doubt was stale. With rule 4 as it now is, any moved meter in its range could then have caused that. The direct add and the second fence keep it to corrections and removals.

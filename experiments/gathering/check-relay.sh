@@ -31,6 +31,7 @@ RENEWS_IN_DOUBT apart
 PLAIN_WHEN_SENT_BACK apart
 OVERLOOKS_REMOVAL apart
 NEW_LEADER_TRACES apart
+TRACES_NO_WRITE apart
 AGAIN_IS_UNSAVED apart"
 whole=$(printf 'WHOLE %s\n' apart unique emptyA emptyB)
 

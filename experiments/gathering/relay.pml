@@ -41,11 +41,12 @@ byte fence[2], spared[2];
 bool closed[2], closedAgain;
 #define passes(kind) (!closed[kind] && fence[kind] == 0 || spared[kind] == 0)
 
-/* untouched: A's leader knows that no write of the key lay between the start of the offer's era and a removal. traced: nor has there been any since. */
-bool untouched, traced;
+/* untouched: A's leader knows that no write of the key lay between the start of the offer's era and a removal. traced: nor has there been any since.
+   tracedB is that of B's leader, to which only a point with no feeder goes. */
+bool untouched, traced, tracedB;
 
 inline takeNewestEra() {
-	untouched = true; traced = true;
+	untouched = true; traced = true; tracedB = unnamed(A);
 	listingFence = 0; raised[OPENER] = 0; raised[DELETER] = 0; carried[0] = 0; carried[1] = 0; carried[2] = 0;
 	fence[ANY] = 0; spared[ANY] = (spared[ANY] == CLOSED -> CLOSED : 0);
 	fence[REMOVAL] = 0; spared[REMOVAL] = (spared[REMOVAL] == CLOSED -> CLOSED : 0)
@@ -106,7 +107,7 @@ inline put(to, what) {
 	value[to] = what;
 	if
 	:: to == A -> stores = true; current = 0; traced = false
-	:: else
+	:: else -> tracedB = false
 	fi
 }
 
@@ -217,6 +218,11 @@ proctype sender() {
 #ifndef OVERLOOKS_REMOVAL
 			:: onlyAdds && value[f] == 0 && !passes(REMOVAL) && !untouched /* likewise, once the range is open */
 #endif
+#ifdef TRACES_NO_WRITE
+			:: true -> enter(f); write(f, OWN); acknowledged = true
+#endif
+			/* A leader that cannot compare goes by its trail alone. */
+			:: onlyAdds && value[f] != 0 && value[f] != OWN && (f == A -> traced : tracedB) -> enter(f); write(f, OWN); acknowledged = true
 			:: else -> enter(f); write(f, OWN); acknowledged = true
 			fi
 		fi;
@@ -224,7 +230,7 @@ proctype sender() {
 	};
 done:
 	atomic { forget(); f = 0; doubt = false; onlyAdds = false; ended = true; met = true; loose = offered; answer = 0;
-		closed[REMOVAL] = false; fence[REMOVAL] = 0; spared[REMOVAL] = 0; untouched = false; traced = false /* only the sender asks that */
+		closed[REMOVAL] = false; fence[REMOVAL] = 0; spared[REMOVAL] = 0; untouched = false; traced = false; tracedB = false /* only the sender asks that */
 	}
 }
 

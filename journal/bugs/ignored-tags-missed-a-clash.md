@@ -18,4 +18,12 @@ The admin has declared that the name tells nothing, and the manual promises that
 A node's memory of recent bodies fails for the same reason, and would not see another node's or `meterline write`'s.
 Within a body the check spans 250,000 points at least. A whole body can have 8 million, which would take 400 MB.
 
+**A second reading** found that argument sound: the two tests differ only in a name that is declared to mean nothing. It also weighed three ways to reach further within a body, and built none.
+
+| way | against |
+|---|---|
+| Keep each series' times under each set of tags, as a span | It would refuse a late reading that fills a gap after a change of firmware, and in a running `meterline write` for good. |
+| Keep the body's first 250,000 points to its end | A file that is sorted by the tag would get an error, but its other lines would overwrite all the same. |
+| Read the body twice, and watch only series with two sets of tags | In the very case that matters, that is all of them. |
+
 **Tests.** `TestALineIsRefusedIfAnyEarlierOneHasOtherTagsAndAnotherValue` and `TestARunningWriteFollowsTheIgnoredTags`. Both fail without the fix.

@@ -148,6 +148,10 @@ var relayBugs = []plantedBug{
 		new: "|| !BUG && w.Since < s.state.Erased.Expired", story: "TestALateWriteBringsNoExpiredPointBack",
 	},
 	{
+		name: "TRACES_NO_WRITE take a point in doubt for unwritten", file: addsAtLeader, old: "a.unwritten = s.isUnwritten(a);",
+		new: "a.unwritten = BUG || s.isUnwritten(a);", story: "TestALeaderThatCannotCompareLetsNoPointInDoubtUndoACorrection",
+	},
+	{
 		name: "NEW_LEADER_TRACES take a key from before the trail for unwritten", file: "node/replica/ordering/trail.go", old: "if b.mark > after &&",
 		new: "if !BUG && b.mark > after &&", story: "TestAPointInDoubtCrossesNoDeleteUnderANewLeader",
 	},

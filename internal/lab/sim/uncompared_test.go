@@ -126,3 +126,37 @@ func TestKnownBugADeleteBeforeAWriteCanLeaveItsPointsInDoubt(t *testing.T) {
 		return s.putInDoubt(false, func() {})
 	}))
 }
+
+func TestALeaderThatCannotCompareSavesAPointInDoubtThatNothingHasWritten(t *testing.T) {
+	tellOfOneReading(t, declared.IDsPerFeeder, func(s *oneReading) {
+		s.leaveNoWholeKeeper()
+		s.learnEraOfThisTerm()
+		s.complain(s.putInDoubt(false, func() {}))
+	})
+}
+
+func TestALeaderThatCannotCompareLetsNoPointInDoubtUndoACorrection(t *testing.T) {
+	tellOfOneReading(t, declared.IDsPerFeeder, func(s *oneReading) {
+		s.leaveNoWholeKeeper()
+		s.learnEraOfThisTerm()
+		s.requireUnknown(s.putInDoubt(false, func() { s.save(under(feederA, theReading), otherValue) }))
+	})
+}
+
+func TestKnownBugALeaderThatCannotCompareLeavesOldReadingsInDoubt(t *testing.T) {
+	t.Parallel()
+	knownbug.Shows(t, symptomOf(t, rememberAll, func(w *world) error {
+		s := w.stageOneReading(declared.IDsPerFeeder, 0)
+		s.leaveNoWholeKeeper()
+		return s.putInDoubt(false, func() {})
+	}))
+}
+
+// learnEraOfThisTerm gives the sender an era of this term. The stage has later readings than the one that is offered, as a live range has not.
+func (s *oneReading) learnEraOfThisTerm() {
+	s.deleteOn(feederA, "bystander")
+	s.runFor(10 * time.Second) // for the longest pause between raises
+	for minute := range time.Duration(3) {
+		s.complain(s.write(s.sender, pollOfFeederA(20+minute)))
+	}
+}

@@ -34,6 +34,8 @@ type Adds struct {
 	back []uint32
 	// kept is how many points are in neither that nor Unregistered.
 	kept int
+	// unwritten says that points in doubt need no comparison, since no offer of them has been saved.
+	unwritten bool
 }
 
 // CompareAdds makes a write one of adds, and takes its range's store or nil. Any goroutine may call it.
@@ -91,7 +93,9 @@ func (s *seat) markAdds(w *Write) error {
 
 // seenBy returns the entry beyond which a write of their keys turns adds back.
 func (s *seat) seenBy(w *Write) uint64 {
-	if w.Adds.InDoubt {
+	if w.Adds.unwritten {
+		return s.indexOf(w.Seen)
+	} else if w.Adds.InDoubt {
 		return min(w.Adds.Through, s.indexOf(w.Seen))
 	}
 	return w.Adds.Through
@@ -116,6 +120,9 @@ func (s *seat) judgeInDoubt(w *Write) (_ protocol.WriteResult, settled bool) {
 	case s.state.Retries.Judge(&w.Write) == rangestate.Repeated: // while this attempt was queued
 		return protocol.WriteResult{Fault: s.fault(protocol.Unknown, "an earlier attempt has just been saved")}, true
 	case !s.trustsComparison(a) || len(a.Unknown) > 0:
+		if a.unwritten = s.isUnwritten(a); a.unwritten {
+			return protocol.WriteResult{}, false
+		}
 		return s.deferAdds("this leader cannot compare the points with what the range holds"), true
 	case len(a.Differing) > 0:
 		return protocol.WriteResult{Fault: s.fault(protocol.Differs, "a point that may have been saved has another value")}, true
@@ -129,6 +136,12 @@ func (s *seat) judgeInDoubt(w *Write) (_ protocol.WriteResult, settled bool) {
 		return s.deferAdds("there has been a delete since the points were compared"), true
 	}
 	return protocol.WriteResult{}, false
+}
+
+// isUnwritten reports whether nothing has written the keys since their era began. Under other ids, they may have been saved on another feeder.
+func (s *seat) isUnwritten(a *Adds) bool {
+	after, _, known := s.state.RemovableAdds(a.Era)
+	return known && s.state.Doubted.Index() <= after && !s.leader.trail.MayHaveWritten(a.offered, after, math.MaxUint64)
 }
 
 // mayHaveRemoved reports whether a gatherer can have saved one of the points, other than those held, before a removal that covers it.
