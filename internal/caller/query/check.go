@@ -33,7 +33,7 @@ type premises struct {
 func (s *source) mayBeSuspect() bool {
 	// Rows that a keeper has made of a meter cannot be taken back if it comes to another feeder.
 	metersRows := len(s.request.Meters) > 0 && s.rows.buckets != nil
-	return s.run.pins == nil && (metersRows || s.filing != nil && s.rows.SharesIDs() || s.passes != nil || s.relied != nil || s.narrowed != nil)
+	return s.run.pins == nil && (metersRows || s.filing != nil && s.rows.MayMove() || s.passes != nil || s.relied != nil || s.narrowed != nil)
 }
 
 // outcome is that of a read that has no more to give.
@@ -57,7 +57,7 @@ func (s *source) check() (err error) {
 	if s.fallsShort() || s.relied != nil && s.hasNewSharedMeters() || s.narrowed != nil && s.hasNewFeeders() {
 		return errSuspect
 	}
-	if f := s.filing; f != nil && s.rows.SharesIDs() {
+	if f := s.filing; f != nil && s.rows.MayMove() {
 		f.leaveOut(spansOf(s.rows.Gaps()))
 		// A read that could not remember all its meters is upset by a copy, even if nothing is deleted.
 		s.doubted, err = f.confirm(s.rows.Forgot() && s.rows.HasUniqueIDs())

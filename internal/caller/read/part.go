@@ -124,8 +124,8 @@ func (q *Query) Spec() *digest.Spec {
 // HasUniqueIDs goes by the frames so far.
 func (q *Query) HasUniqueIDs() bool { return q.IDRule.IDs == declared.IDsUnique }
 
-// SharesIDs reports whether an id on several feeders may be one meter, by the frames so far.
-func (q *Query) SharesIDs() bool { return q.IDRule.Shares() }
+// MayMove reports whether readings can have changed feeder, by the frames so far.
+func (q *Query) MayMove() bool { return q.IDRule.MayMove() }
 
 // Forgot reports whether an increase has had too many meters to keep all of their reads in step with each other.
 func (q *Query) Forgot() bool { return q.forgot }

@@ -50,16 +50,21 @@ type IDRule struct {
 	heard, Brought bool
 	// Apart has each feeder read by itself, as if ids were per feeder.
 	Apart bool
+	// heardShared says that some frame had other ids than per feeder.
+	heardShared bool
 }
 
 func (r *IDRule) hear(ids declared.IDs) {
-	if !r.Brought && (!r.heard || ids.JoinsLess(r.IDs)) {
+	if r.heardShared = r.heardShared || ids != declared.IDsPerFeeder; !r.Brought && (!r.heard || ids.JoinsLess(r.IDs)) {
 		r.IDs, r.heard = ids, true
 	}
 }
 
 // Shares reports whether an id's feeders may be one meter's.
 func (r *IDRule) Shares() bool { return r.IDs != declared.IDsPerFeeder }
+
+// MayMove reports whether readings can have changed feeder during the query. They can until every range goes by ids per feeder.
+func (r *IDRule) MayMove() bool { return r.Shares() || r.heardShared }
 
 // Joins reports whether the answer treats them so.
 func (r *IDRule) Joins() bool { return r.Shares() && !r.Apart }

@@ -366,6 +366,10 @@ var idsBugs = []plantedBug{
 		new: "} else if r.needsChecks && (!BUG || r.Kind == whereabouts.Amend) {", story: "TestACorrectionMeetsASecondHolderThatCameJustAfterItsCheck",
 	},
 	{
+		name: "check no answer that has one frame of ids per feeder", file: "caller/scan/standing.go", old: "r.Shares() || r.heardShared",
+		new: "r.Shares() || !BUG && r.heardShared", story: "TestAQueryMissesNoReadingThatMovedJustBeforeIDsBecamePerFeeder",
+	},
+	{
 		name: "check by the ids of an earlier look", file: "caller/settle/holders.go", old: "l.Standing = scan.Standing{}",
 		new: "if !BUG {\nl.Standing = scan.Standing{}\n}", story: "TestAWriteFromBeforeFeedersWereJoinedFindsItsReading",
 	},
