@@ -78,6 +78,18 @@ On [120 servers](relay-on-120-servers.md) the first plan came after 4.2 s, and t
 
 The simulated writes bring all their samples at once. Real ones need about 2 s to fill a pool. The 2 to 3 s that remain after the moves are the reports' way up and down, and a new summit's wait when the first range has moved.
 
+## Loads by district
+
+Leaving them out altogether was wrong: on 485 servers [they stood still behind the directory](bugs/loads-by-district-gave-up-in-a-large-new-cluster.md). None of these options was run at that size before the choice.
+
+| option | verdict |
+|---|---|
+| **Sample the directory alone, in a large cluster** | The points had left the founders within 15 s by the usual rules, and the directory had not. |
+| Cut the points too, at the districts that are waiting | Those say nothing of the next ones, and ranges never merge. |
+| One range of the directory for each node, as for a scattered load | The cluster would no longer be young, and a scattered load that followed would find its points uncut. So it is one for two. |
+| Sample only once a leader has asked for entries | Known meters would never wait. But each repeat would first take its points to a founder, which must also carry out the plan. |
+| In clusters of any size | No smaller one has shown the fault, and the wait would be for nothing. |
+
 ## What else was tried
 
 | idea | verdict |

@@ -12,6 +12,8 @@ import (
 )
 
 // In a young cluster a large scattered write first shows its ranges a sample of its keys, and waits while they are cut and placed. See package presplit.
+// If the cluster is large too, a district's write does so with the directory alone. Every such write needs all of that,
+// and with so many loaders it could not spread from five machines before they had given up.
 
 // Whatever becomes of the plans, a client's writes wait for them only once in presplitMemory. They then wait
 // until presplitPatience has passed with no news of more ranges, and for longestPresplit at most.
@@ -49,23 +51,23 @@ func (p *patience) state(now time.Duration) (over, told bool) {
 
 // sampling is a scatter's part in that.
 type sampling struct {
-	// A write needs its points' ranges anyway, and waits for their answers. It may not need the directory.
-	meters, entries *write.Rounds
+	// A write waits for the answers to one sample. A scattered one shows the directory another besides, and may not need that.
+	awaited, besides *write.Rounds
 	// held means that it waits for the cluster's word that the ranges are ready.
 	held, wasHeld bool
-	// judgedAt is when the write was found to be scattered or not, or zero.
-	judgedAt  time.Duration
-	scattered bool
+	// judgedAt is when its scope was found, or zero.
+	judgedAt time.Duration
+	scope    presplit.Scope
 }
 
 // awaitsRanges reports whether the write is to wait before it decides on its way.
 func (s *scatter) awaitsRanges(plan *protocol.GatherPlan, maySend bool) bool {
 	youth, young := plan.Youth.Get()
 	if young && !s.forEntries && s.judgedAt == 0 {
-		s.judgedAt, s.scattered = max(s.Now, 1), presplit.IsScattered(s.rounds.Points)
+		s.judgedAt, s.scope = max(s.Now, 1), presplit.ScopeOf(s.rounds.Points)
 	}
 	over, told := s.sender.patience.state(s.Now)
-	waits := young && s.scattered && !over
+	waits := young && !over && s.isSample(plan, youth)
 	// A plan that is still young after the cutting lacks the new ranges. Writes would go straight to those, and fill their machines.
 	if s.held = waits && (youth.Presplitting || told); waits {
 		s.Due(s.Now + flow.Late)
@@ -77,27 +79,44 @@ func (s *scatter) awaitsRanges(plan *protocol.GatherPlan, maySend bool) bool {
 		s.endSampling()
 		return s.held
 	}
-	if s.meters == nil {
-		meters, entries := presplit.Take(s.rounds.Points, youth.Nodes)
-		s.meters, s.entries = write.NewSampling(s.Job, meters), write.NewSampling(s.Job, entries)
-		s.entries.Step(maySend)
+	if s.awaited == nil {
+		s.takeSamples(youth.Nodes)
+		s.stepBesides(maySend)
 	}
-	s.meters.Step(maySend)
-	return !s.meters.Complete() && s.meters.Failure == nil
+	s.awaited.Step(maySend)
+	return !s.awaited.Complete() && s.awaited.Failure == nil
 }
 
-func (s *sampling) stepEntries(maySend bool) {
-	if s.entries != nil {
-		s.entries.Step(maySend)
+// isSample reports whether a young cluster has use for the write's samples, or is acting on others like them.
+func (s *sampling) isSample(plan *protocol.GatherPlan, youth protocol.Youth) bool {
+	if s.scope == presplit.OfDirectory {
+		return plan.Pace == protocol.MaxWavePace && youth.Nodes > 0 && (youth.Presplitting || presplit.DirectoryIsUncut(youth.Nodes, plan.Ranges))
+	}
+	return s.scope == presplit.OfFleet
+}
+
+func (s *scatter) takeSamples(nodes int) {
+	if s.scope == presplit.OfDirectory {
+		s.awaited = write.NewSampling(s.Job, presplit.TakeEntries(s.rounds.Points, nodes))
+		return
+	}
+	meters, entries := presplit.Take(s.rounds.Points, nodes)
+	s.awaited, s.besides = write.NewSampling(s.Job, meters), write.NewSampling(s.Job, entries)
+}
+
+func (s *sampling) stepBesides(maySend bool) {
+	if s.besides != nil {
+		s.besides.Step(maySend)
 	}
 }
 
 func (s *sampling) endSampling() {
-	if s.meters != nil {
-		s.meters.Close()
-		s.entries.Close()
+	for _, sample := range [...]*write.Rounds{s.awaited, s.besides} {
+		if sample != nil {
+			sample.Close()
+		}
 	}
-	s.meters, s.entries = nil, nil
+	s.awaited, s.besides = nil, nil
 }
 
 // explainWait returns nil unless the write is waiting for this.
@@ -105,8 +124,8 @@ func (s *sampling) explainWait(cause error) error {
 	switch {
 	case s.held:
 		return fmt.Errorf("%w: %s", cause, protocol.Presplitting)
-	case s.meters != nil && !s.meters.Complete():
-		return s.meters.Explain(cause)
+	case s.awaited != nil && !s.awaited.Complete():
+		return s.awaited.Explain(cause)
 	}
 	return nil
 }

@@ -261,7 +261,7 @@ func (g *Registration) stepLookUp() (done bool) {
 func (g *Registration) explain(cause error) error {
 	switch {
 	case g.Listing != nil:
-		return fmt.Errorf("listing new meters in the directory: %w", g.Listing.Explain(cause))
+		return fmt.Errorf("listing new meters in the directory: %w", g.Listing.Explain(g.offering.Explain(cause)))
 	case g.lookUp != nil:
 		if why, failed := g.lookUp.aside.Scan.GiveUp(); failed || g.trouble == "" {
 			g.trouble = why

@@ -27,11 +27,16 @@ var coldMachines = flag.Int("cold-machines", 10, "machines in the stories of a c
 // Only sampled meters report, so that each stands for many.
 func tellColdStart(t *testing.T, seeds uint64, story func(w *world, fleet []point)) {
 	t.Helper()
+	tellColdStartOf(t, *coldMachines, seeds, story)
+}
+
+func tellColdStartOf(t *testing.T, machines int, seeds uint64, story func(w *world, fleet []point)) {
+	t.Helper()
 	t.Parallel()
 	for seed := range min(seeds, *storySeeds) {
 		playSeed(t, seed+1, func(w *world) {
 			s := &w.shape
-			s.machines, s.zones, s.clients = *coldMachines, []int{5, 0, 3}[seed%3], 1
+			s.machines, s.zones, s.clients = machines, []int{5, 0, 3}[seed%3], 1
 			s.tuning, s.policy, s.store = replica.DefaultTuning(), balance.DefaultPolicy(), store.Options{}
 			s.tuning.Clocks, s.slowDisk, s.slowFlush = unlimitedClocks, 2*time.Millisecond, 10*time.Millisecond
 			w.found()
