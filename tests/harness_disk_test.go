@@ -66,7 +66,7 @@ func runFaultyNode(*testing.M) error {
 	config.Join = strings.Split(*join, ",")
 	config.WrapDisk = func(disk vfs.FS) vfs.FS { return faultyDisk{disk, config.Dir} }
 	config.HTTP = func(g server.Gateway) http.Handler {
-		return httpapi.New(httpapi.Config{Client: g.Client, Ready: g.Ready, Cleared: g.Cleared, Metrics: g.Metrics, Guard: g.Guard, Running: g.Running, Gate: g.Gate, Logger: config.Logger})
+		return httpapi.New(httpapi.Config{Client: g.Client, Ready: g.Ready, Cleared: g.Cleared, Metrics: g.Metrics, Guard: g.Guard, Running: g.Running, IgnoredTags: g.IgnoredTags, Gate: g.Gate, Logger: config.Logger})
 	}
 	return server.Run(context.Background(), config)
 }

@@ -46,7 +46,7 @@ Changed tokens and certificates are reloaded within seconds, or at SIGHUP.`,
 		config.Logger, config.Memory, config.Reload = d.logger, d.memory, d.reload
 		config.HTTP = func(g server.Gateway) http.Handler {
 			return httpapi.New(httpapi.Config{
-				Client: g.Client, Ready: g.Ready, Cleared: g.Cleared, Metrics: g.Metrics, Guard: g.Guard,
+				Client: g.Client, Ready: g.Ready, Cleared: g.Cleared, Metrics: g.Metrics, Guard: g.Guard, IgnoredTags: g.IgnoredTags,
 				Running: g.Running, Gate: g.Gate, Memory: config.Memory, Logger: config.Logger, Version: config.Version,
 			})
 		}

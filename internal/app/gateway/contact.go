@@ -51,7 +51,7 @@ func newContact(db *client.Client, guard *auth.Guard, announce func(ctx context.
 	})}
 }
 
-func (c contact) keep(ctx context.Context) { c.state.KeepCurrent(ctx) }
+func (c contact) keep(ctx context.Context) { setting.KeepCurrent(ctx, nil, c.state) }
 
 func (c contact) check(ctx context.Context) bool {
 	inContact, err := c.state.Get(ctx, contactMaxAge)

@@ -24,7 +24,7 @@ import (
 	"meterline/internal/wire/auth"
 )
 
-// Config connects the gateway to its node. Guard, Gate, Memory and Running may be left out.
+// Config connects the gateway to its node. Guard, Gate, Memory, Running and IgnoredTags may be left out.
 type Config struct {
 	Client *client.Client
 	// Ready reports whether the node can route requests and hears its peers, and Cleared whether all its seats vote too.
@@ -39,6 +39,8 @@ type Config struct {
 	Version string
 	// Running ends with the node. Until then the lists of buckets and of ignored tags are kept current.
 	Running context.Context
+	// IgnoredTags is the copy of that list, if the node has one for others too.
+	IgnoredTags *setting.Cache[[]string]
 }
 
 // API serves the gateway's routes.
@@ -83,7 +85,7 @@ func newAPI(config Config, l limits) *API {
 		query:       func(ctx context.Context, q client.Query) export.Rows { return config.Client.Query(ctx, q) },
 		save:        config.Client.WriteBatch,
 		buckets:     setting.NewCache(func(ctx context.Context) (client.Buckets, error) { return config.Client.BucketsInForce(ctx) }),
-		ignoredTags: setting.NewCache(func(ctx context.Context) ([]string, error) { return config.Client.IgnoredTagsInForce(ctx) }),
+		ignoredTags: cmp.Or(config.IgnoredTags, setting.NewCache(func(ctx context.Context) ([]string, error) { return config.Client.IgnoredTagsInForce(ctx) })),
 		refusals:    newRefusals(config), running: newRunning(config.Logger),
 	}
 	for class := range flow.Handshake {
@@ -91,8 +93,7 @@ func newAPI(config Config, l limits) *API {
 	}
 	a.metrics = newMetrics(a)
 	if config.Running != nil {
-		go a.buckets.KeepCurrent(config.Running)
-		go a.ignoredTags.KeepCurrent(config.Running)
+		go setting.KeepCurrent(config.Running, config.Client.WithRulesOfLines, a.buckets, a.ignoredTags)
 	}
 	metricsPage := promhttp.HandlerFor(config.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 4, ErrorHandling: promhttp.ContinueOnError})
 

@@ -66,6 +66,8 @@ type Gateway struct {
 	Gate *admission.Gate
 	// Running ends when the node has stopped.
 	Running context.Context
+	// IgnoredTags is the node's copy, which HTTP is to use and keep current.
+	IgnoredTags *setting.Cache[[]string]
 }
 
 const (
@@ -169,8 +171,7 @@ func Run(ctx context.Context, config Config) error {
 	if config.HTTP != nil {
 		running, stopped := context.WithCancel(context.WithoutCancel(ctx))
 		defer stopped()
-		served.HTTP = config.HTTP(Gateway{Running: running, Client: gateway, Ready: s.ready, Cleared: s.cleared, Metrics: s.metrics.registry, Guard: guard, Gate: s.gate})
-		go s.ignoredTags.KeepCurrent(running)
+		served.HTTP = config.HTTP(Gateway{Running: running, IgnoredTags: s.ignoredTags, Client: gateway, Ready: s.ready, Cleared: s.cleared, Metrics: s.metrics.registry, Guard: guard, Gate: s.gate})
 	}
 	s.Logger.Info("listening", "node", own.Name, "address", config.Advertise, "version", config.Version)
 	if own.Cluster == "" {

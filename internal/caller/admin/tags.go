@@ -53,6 +53,12 @@ func (c *Client) IgnoredTagsInForce(ctx context.Context) ([]string, error) {
 	return facts.TagsInForce(), err
 }
 
+// WithRulesOfLines is for nodes, and no part of the public interface. It reads all that BucketsInForce and IgnoredTagsInForce need
+// in one scan. Under the context that it returns, they go by that.
+func (c *Client) WithRulesOfLines(ctx context.Context) context.Context {
+	return c.remote.WithSettings(ctx, bucketsSetting, firstNameSetting, firstOrgSetting, remote.DeclarationsSetting)
+}
+
 // requireIgnorable takes the state before the change.
 func (c *Client) requireIgnorable(ctx context.Context, read setting.State, tags []string) error {
 	facts, err := declared.Fold(read.History)

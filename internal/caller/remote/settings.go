@@ -3,6 +3,7 @@ package remote
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/read"
@@ -14,7 +15,7 @@ import (
 	"meterline/internal/wire/protocol"
 )
 
-// settingLog is a setting's entries as points: the value is the channel, and the version the time.
+// settingLog is a setting's entries as points: the name is the feeder, the value the channel, and the version the time.
 type settingLog struct {
 	client *Cluster
 	name   string
@@ -55,23 +56,58 @@ func (l markedLog) Read(ctx context.Context) ([]setting.Entry, error) {
 }
 
 func (l settingLog) readPastMark(ctx context.Context) (entries []setting.Entry, lossy bool, err error) {
+	if read, ok := ctx.Value(settingsKey{}).(*settingsScan); ok && slices.Contains(read.names, l.name) {
+		return slices.Clone(read.entries[l.name]), read.lossy, read.err
+	}
 	return l.readFrom(ctx, keys.MinTime)
+}
+
+// settingsScan is the outcome of one scan for some settings.
+type settingsScan struct {
+	names   []string
+	entries map[string][]setting.Entry
+	lossy   bool
+	err     error
+}
+
+type settingsKey struct{}
+
+// WithSettings reads some settings in one scan, and returns a context under which their logs give that outcome, and make no call.
+func (c *Cluster) WithSettings(ctx context.Context, names ...string) context.Context {
+	span := keys.Setting(names[0])
+	for _, name := range names[1:] {
+		if own := keys.Setting(name); own.Start.Less(span.Start) {
+			span.Start = own.Start
+		} else if span.End.Less(own.End) {
+			span.End = own.End
+		}
+	}
+	read := c.scanSettings(ctx, span, keys.MinTime, nil)
+	read.names = names
+	return context.WithValue(ctx, settingsKey{}, &read)
 }
 
 // readFrom is readPastMark for the entries from a version on.
 func (l settingLog) readFrom(ctx context.Context, first int64) (entries []setting.Entry, lossy bool, err error) {
-	rows := query.Read(ctx, l.client, read.Request{Spans: []keys.Span{keys.Setting(l.name)}, From: first, To: keys.MaxTime, Partial: true, Nested: true})
+	read := l.client.scanSettings(ctx, keys.Setting(l.name), first, l.spent)
+	return read.entries[l.name], read.lossy, read.err
+}
+
+func (c *Cluster) scanSettings(ctx context.Context, span keys.Span, first int64, spent *query.Explanation) settingsScan {
+	rows := query.Read(ctx, c, read.Request{Spans: []keys.Span{span}, From: first, To: keys.MaxTime, Partial: true, Nested: true})
 	defer rows.Close()
+	entries := map[string][]setting.Entry{}
 	for rows.Next() {
-		for _, version := range rows.Columns().Times {
-			entries = append(entries, setting.Entry{Version: version, Value: rows.Columns().Channel})
+		run := rows.Columns()
+		for _, version := range run.Times {
+			entries[run.Feeder] = append(entries[run.Feeder], setting.Entry{Version: version, Value: run.Channel})
 		}
 	}
-	if l.spent != nil {
-		l.spent.Add(rows.Explain())
+	if spent != nil {
+		spent.Add(rows.Explain())
 	}
-	lossy, err = query.LossOnly(rows.Err())
-	return entries, lossy, err
+	lossy, err := query.LossOnly(rows.Err())
+	return settingsScan{entries: entries, lossy: lossy, err: err}
 }
 
 func (l settingLog) Add(ctx context.Context, e setting.Entry) error {

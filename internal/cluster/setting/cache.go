@@ -2,6 +2,7 @@ package setting
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"time"
 )
@@ -15,7 +16,7 @@ const (
 )
 
 // Cache is one node's copy of a setting. However many ask, it has one read
-// under way at most, and it keeps the last value while reads fail.
+// under way for them at most, and it keeps the last value while reads fail.
 type Cache[T any] struct {
 	read func(context.Context) (T, error)
 
@@ -23,8 +24,8 @@ type Cache[T any] struct {
 	value T
 	known bool
 	err   error
-	// tried is when the last read that has ended began.
-	tried time.Time
+	// tried is when the latest read that has ended began, and valueAt when the one that gave the value did.
+	tried, valueAt time.Time
 	// done, unless nil, is closed when the read under way has ended.
 	done chan struct{}
 }
@@ -37,14 +38,27 @@ func NewCacheOf[T any](value T, read func(context.Context) (T, error)) *Cache[T]
 	return &Cache[T]{read: read, value: value, known: true, tried: time.Now()}
 }
 
+// Kept is any Cache.
+type Kept interface {
+	renew(ctx context.Context, began time.Time)
+}
+
 // KeepCurrent reads until ctx ends, so that what an outage leaves the node with is recent, and callers seldom wait.
-func (c *Cache[T]) KeepCurrent(ctx context.Context) {
-	tick := time.NewTicker(readEvery)
-	defer tick.Stop()
-	for ctx.Err() == nil {
-		_, _ = c.Get(ctx, 0) // those who need the value get the error
+// Every node does so at one range. So prepare, unless nil, makes one read for all the caches, and returns a context under which they use it.
+func KeepCurrent(ctx context.Context, prepare func(context.Context) context.Context, caches ...Kept) {
+	// Nodes that were started together would otherwise all ask at once.
+	for wait := rand.N(readEvery); ctx.Err() == nil; wait = readEvery {
+		began := time.Now()
+		reading, cancel := context.WithTimeout(ctx, readPatience)
+		if prepare != nil {
+			reading = prepare(reading)
+		}
+		for _, c := range caches {
+			c.renew(reading, began)
+		}
+		cancel()
 		select {
-		case <-tick.C:
+		case <-time.After(wait - time.Since(began)):
 		case <-ctx.Done():
 		}
 	}
@@ -79,12 +93,22 @@ func (c *Cache[T]) refresh(ctx context.Context) {
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, readPatience)
 	defer cancel()
+	c.renew(ctx, began)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	close(c.done)
+	c.done = nil
+}
+
+// renew makes a read, which is as of began. Its outcome never replaces that of a later one.
+func (c *Cache[T]) renew(ctx context.Context, began time.Time) {
 	value, err := c.read(ctx)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.tried, c.err = began, err; err == nil {
-		c.value, c.known = value, true
+	if !began.Before(c.tried) {
+		c.tried, c.err = began, err
 	}
-	close(c.done)
-	c.done = nil
+	if err == nil && !began.Before(c.valueAt) {
+		c.value, c.known, c.valueAt = value, true, began
+	}
 }

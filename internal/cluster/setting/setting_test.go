@@ -113,7 +113,7 @@ func TestCacheReadsByTheClockAndOutlastsAnOutage(t *testing.T) {
 		if askers.Wait(); reads.Load() < 9 || reads.Load() > 10 {
 			t.Errorf("%d reads in 9.5 s", reads.Load())
 		}
-		go cache.KeepCurrent(t.Context())
+		go KeepCurrent(t.Context(), nil, cache)
 		time.Sleep(time.Second)
 		down.Store(true)
 		for range 100 {
@@ -142,7 +142,7 @@ func TestCacheGivesNoOldValueThatItCouldHaveReadAgain(t *testing.T) {
 				return stored.Load(), ctx.Err()
 			})
 			if c.kept {
-				go cache.KeepCurrent(t.Context())
+				go KeepCurrent(t.Context(), nil, cache)
 			}
 			_, _ = cache.Get(t.Context(), MaxAge)
 			stored.Store(1)
