@@ -63,7 +63,9 @@ func (c *Client) Buckets(ctx context.Context) (Buckets, error) { return c.bucket
 
 // BucketsInForce is for nodes, and no part of the public interface. It leaves alone a change that is under way.
 func (c *Client) BucketsInForce(ctx context.Context) (Buckets, error) {
-	return c.buckets(ctx, setting.Get)
+	ctx, cancel := c.remote.Bounded(ctx)
+	defer cancel()
+	return c.buckets(c.WithRulesOfLines(ctx), setting.Get)
 }
 
 func (c *Client) buckets(ctx context.Context, read remote.SettingReader) (Buckets, error) {

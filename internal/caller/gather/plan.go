@@ -61,8 +61,8 @@ func (p *plans) learn(now time.Duration, plan *protocol.GatherPlan) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	life := min(leastPlanLife+time.Duration(plan.Ranges)*planLifePerRange, longestPlanLife)
-	if !plan.Youth.IsZero() {
-		life, p.youngAt = min(youngPlanLife+time.Duration(plan.Ranges)*time.Millisecond, flow.Memory), now
+	if youth, young := plan.Youth.Get(); young {
+		life, p.youngAt = min(youngPlanLife+time.Duration(max(plan.Ranges, youth.Nodes))*time.Millisecond, flow.Memory), now
 	} else if p.youngAt != 0 { // the top of the tree takes a while to settle
 		life = min(life, max(now-p.youngAt, leastPlanLife))
 	}

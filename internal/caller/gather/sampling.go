@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"meterline/internal/base/flow"
-	"meterline/internal/caller/write"
 	"meterline/internal/cluster/presplit"
 	"meterline/internal/wire/protocol"
 )
@@ -52,12 +51,12 @@ func (p *patience) state(now time.Duration) (over, told bool) {
 // sampling is a scatter's part in that.
 type sampling struct {
 	// A write waits for the answers to one sample. A scattered one shows the directory another besides, and may not need that.
-	awaited, besides *write.Rounds
-	// held means that it waits for the cluster's word that the ranges are ready.
-	held, wasHeld bool
-	// judgedAt is when its scope was found, or zero.
-	judgedAt time.Duration
-	scope    presplit.Scope
+	awaited, besides *showing
+	// held means that it waits for the cluster's word that the ranges are ready, and queued that it waits for its turn to show a sample.
+	held, wasHeld, queued bool
+	// judgedAt is when its scope was found, or zero. It shows no sample before againAt.
+	judgedAt, againAt time.Duration
+	scope             presplit.Scope
 }
 
 // awaitsRanges reports whether the write is to wait before it decides on its way.
@@ -67,24 +66,40 @@ func (s *scatter) awaitsRanges(plan *protocol.GatherPlan, maySend bool) bool {
 		s.judgedAt, s.scope = max(s.Now, 1), presplit.ScopeOf(s.rounds.Points)
 	}
 	over, told := s.sender.patience.state(s.Now)
-	waits := young && !over && s.isSample(plan, youth)
+	isSample := young && s.isSample(plan, youth)
+	waits, large := isSample && !over, plan.Pace == protocol.MaxWavePace
 	// A plan that is still young after the cutting lacks the new ranges. Writes would go straight to those, and fill their machines.
-	if s.held = waits && (youth.Presplitting || told); waits {
-		s.Due(s.Now + flow.Late)
-	}
+	s.held = waits && (youth.Presplitting || told)
 	if s.held || waits && s.Now >= s.judgedAt+flow.Memory { // a sample that is let by is answered sooner
 		s.sender.patience.note(s.Now, plan.Ranges, youth.Presplitting)
 	}
-	if s.wasHeld = s.wasHeld || s.held; s.held || !waits {
+	// With no patience left, any answer will do. But if none comes, a large cluster's writes would only keep its few ranges from recovering.
+	asks := waits || isSample && large && s.scope == presplit.OfFleet && youth.Nodes > 0
+	if asks {
+		s.Due(s.Now + flow.Late)
+	}
+	if s.wasHeld = s.wasHeld || s.held; s.held || !asks {
 		s.endSampling()
 		return s.held
 	}
 	if s.awaited == nil {
-		s.takeSamples(youth.Nodes)
+		if s.queued = large && (s.Now < s.againAt || !s.sender.turns.take(s.Now, s.Router.Chance, youth.Nodes)); s.queued {
+			return true
+		}
+		s.takeSamples(youth.Nodes, large)
 		s.stepBesides(maySend)
 	}
-	s.awaited.Step(maySend)
-	return !s.awaited.Complete() && s.awaited.Failure == nil
+	s.awaited.step(maySend)
+	switch refusal := s.awaited.refusal; {
+	case s.awaited.Complete() || s.awaited.Failure != nil || refusal != notRefused && over:
+		s.sender.turns.open(s.Now)
+		return false
+	case refusal != notRefused:
+		s.sender.turns.close(s.Now, refusal, s.Router.Chance(), youth.Nodes)
+		s.awaited.Close()
+		s.awaited, s.queued, s.againAt = nil, true, s.Now+flow.Memory
+	}
+	return true
 }
 
 // isSample reports whether a young cluster has use for the write's samples, or is acting on others like them.
@@ -95,34 +110,35 @@ func (s *sampling) isSample(plan *protocol.GatherPlan, youth protocol.Youth) boo
 	return s.scope == presplit.OfFleet
 }
 
-func (s *scatter) takeSamples(nodes int) {
+func (s *scatter) takeSamples(nodes int, large bool) {
+	s.endSampling()
 	if s.scope == presplit.OfDirectory {
-		s.awaited = write.NewSampling(s.Job, presplit.TakeEntries(s.rounds.Points, nodes))
+		s.awaited = newShowing(s.Job, presplit.TakeEntries(s.rounds.Points, nodes), large)
 		return
 	}
 	meters, entries := presplit.Take(s.rounds.Points, nodes)
-	s.awaited, s.besides = write.NewSampling(s.Job, meters), write.NewSampling(s.Job, entries)
+	s.awaited, s.besides = newShowing(s.Job, meters, large), newShowing(s.Job, entries, large)
 }
 
 func (s *sampling) stepBesides(maySend bool) {
 	if s.besides != nil {
-		s.besides.Step(maySend)
+		s.besides.step(maySend)
 	}
 }
 
 func (s *sampling) endSampling() {
-	for _, sample := range [...]*write.Rounds{s.awaited, s.besides} {
+	for _, sample := range [...]*showing{s.awaited, s.besides} {
 		if sample != nil {
 			sample.Close()
 		}
 	}
-	s.awaited, s.besides = nil, nil
+	s.awaited, s.besides, s.queued = nil, nil, false
 }
 
 // explainWait returns nil unless the write is waiting for this.
 func (s *sampling) explainWait(cause error) error {
 	switch {
-	case s.held:
+	case s.held || s.queued:
 		return fmt.Errorf("%w: %s", cause, protocol.Presplitting)
 	case s.awaited != nil && !s.awaited.Complete():
 		return s.awaited.Explain(cause)

@@ -60,7 +60,9 @@ func (s *scatter) decide(maySend bool) {
 	if renew || plan == nil && s.planning == nil {
 		s.planning.Close()
 		s.planning = route.NewSearch(&s.Env, points.Key(0))
-		s.planning.OnPlan = s.sender.learnPlan
+		if s.planning.OnPlan = s.sender.learnPlan; plan != nil && plan.Pace == protocol.MaxWavePace && !plan.Youth.IsZero() {
+			s.planning.BeginAtSeed() // any node has the plan, and the few with seats would be asked by all
+		}
 	}
 	if s.undecided = plan == nil || s.awaitsRanges(plan, maySend); s.undecided || !wide || len(plan.Spans) == 0 || s.isHurried(plan) {
 		return

@@ -28,6 +28,7 @@ type Sender struct {
 	permits   permits
 	throttle  throttle
 	patience  patience
+	turns     sampleTurns
 	// era is the newest that it has heard of. A node shares it with its Gatherer.
 	era atomic.Uint64
 	// consignments.mu may be held while the router is used.

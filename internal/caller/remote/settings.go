@@ -74,6 +74,9 @@ type settingsKey struct{}
 
 // WithSettings reads some settings in one scan, and returns a context under which their logs give that outcome, and make no call.
 func (c *Cluster) WithSettings(ctx context.Context, names ...string) context.Context {
+	if read, ok := ctx.Value(settingsKey{}).(*settingsScan); ok && slices.Equal(read.names, names) {
+		return ctx
+	}
 	span := keys.Setting(names[0])
 	for _, name := range names[1:] {
 		if own := keys.Setting(name); own.Start.Less(span.Start) {

@@ -58,6 +58,9 @@ func NewSearch(env *Env, key keys.Key) *Search {
 	return &Search{env: env, key: key, began: env.Now}
 }
 
+// BeginAtSeed has it ask a seed first, which for a node's own client is that node. It is for before the first Ask.
+func (s *Search) BeginAtSeed() { s.leads = [][]string{s.env.Router.Contacts(1)} }
+
 // Collect takes in replies. It fails only if the credentials are refused.
 func (s *Search) Collect() error {
 	if s == nil {

@@ -93,6 +93,9 @@ func (p *Pool) ranges() int { return int(p.weights/float64(p.samples) + 0.5) }
 
 func (p *Pool) has(keysEach int) bool { return p.samples > 0 && len(p.series) >= keysEach*p.ranges() }
 
+// IsFull reports whether it takes no more.
+func (p *Pool) IsFull() bool { return p.has(keysPerRange) }
+
 // Promising reports whether it may soon be ripe.
 func (p *Pool) Promising(now time.Duration) bool { return p.Holds(now) || p.has(leastKeysPerRange) }
 

@@ -59,10 +59,12 @@ func tellColdStartOf(t *testing.T, machines int, seeds uint64, story func(w *wor
 }
 
 // collect sends batches all at once, each until it is saved.
-func (w *world) collect(fleet []point) (saved func() bool) {
+func (w *world) collect(fleet []point) (saved func() bool) { return w.collectBy(fleet, w.newClient) }
+
+func (w *world) collectBy(fleet []point, newClient func() *client) (saved func() bool) {
 	left := len(fleet) / presplit.LeastPoints
 	for points := range slices.Chunk(fleet, presplit.LeastPoints) {
-		c := w.newClient()
+		c := newClient()
 		var send func()
 		send = func() {
 			c.write(points, func(err error) {

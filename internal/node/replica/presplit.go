@@ -1,20 +1,32 @@
 package replica
 
 import (
+	"slices"
+	"time"
+
 	"meterline/internal/base/format"
+	"meterline/internal/cluster"
 	"meterline/internal/cluster/presplit"
 	"meterline/internal/node/replica/rangestate"
 	"meterline/internal/wire/protocol"
 )
 
+// A range makes no plan while a seat is down, and so holds no write. A silence of under downAfter may come of the very load that is to be held.
+const downAfter = 3 * time.Second
+
 // takeSample answers a piece that is a presplit.Sample. A refusal holds up the write that it was taken from.
 func (s *seat) takeSample(w *Write) protocol.WriteResult {
 	_, planned := s.state.Presplit.Get()
-	if !planned && !s.presplitOnce && len(s.silentSeats()) == 0 {
-		s.leader.samples.Add(s.host.now, w.Batch, w.SampleWeight)
+	isDown := func(other cluster.Seat) bool { return s.host.Peers.Silence(other.Node.Name) > downAfter }
+	pool := &s.leader.samples
+	if !planned && !s.presplitOnce && !slices.ContainsFunc(s.known().Seats, isDown) {
+		pool.Add(s.host.now, w.Batch, w.SampleWeight)
 	}
-	if planned || s.leader.samples.Holds(s.host.now) {
+	switch holds := pool.Holds(s.host.now); {
+	case planned || holds && pool.IsFull():
 		return protocol.WriteResult{Fault: s.fault(protocol.Overloaded, protocol.Presplitting)}
+	case holds:
+		return protocol.WriteResult{Fault: s.fault(protocol.Overloaded, protocol.Sampling)}
 	}
 	return protocol.WriteResult{Index: s.state.Stamp()}
 }

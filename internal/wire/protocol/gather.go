@@ -50,6 +50,9 @@ type Youth struct {
 // Presplitting says why they wait.
 const Presplitting = "the new cluster is cutting and placing its ranges, which takes some seconds"
 
+// Sampling takes its place in the answer to a sample, while the range has use for more.
+const Sampling = Presplitting + ", once it has sampled more writes"
+
 // GatherSpan is some neighbouring ranges, with the addresses of the nodes to try, in order.
 type GatherSpan struct {
 	Start     keys.Key
