@@ -9,12 +9,14 @@ import (
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
+	"meterline/internal/caller/route/routetest"
 	"meterline/internal/caller/settle"
 	"meterline/internal/node/pins"
 	"meterline/internal/node/replica"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
+	"meterline/internal/wire/protocol"
 )
 
 func (w *world) restartEachCleanly() {
@@ -69,12 +71,21 @@ func TestASlowPullOutlastsTheMovesOfAllItsKeepers(t *testing.T) {
 	const limit = 20 * time.Second
 	tellPinned(t, pins.Limits{Queries: 9, SnapshotBytes: 1 << 20, Erasure: limit}, func(w *world, s *pinnedStage) {
 		w.runFor(3 * time.Second) // for the flush
-		e, r := s.newExport(1).beginPull().awaitPause(), s.last()
+		e, r := s.newExport(1), s.last()
+		e.detains = func(call *route.Call) bool { // or the last range would be read ahead
+			if call.Method != protocol.MethodScan {
+				return false
+			}
+			scan := routetest.Decode[protocol.ScanRequest](call.Request)
+			return scan.ChangesSince == 0 && scan.Selection.Span.Contains(s.far.key())
+		}
+		e.beginPull().awaitPause()
 		for _, keeper := range append(r.keepers, r.leader) {
+			w.replace(r.ID, s.last().witnesses[0], w.spare(), true)
 			w.insist(r.ID, "a keeper has become a witness", func(t *target) bool {
 				seat, _ := t.SeatOn(keeper.self.Name)
 				t.order(func(led *replica.LedRange) bool {
-					return !seat.Keeper || led.SetKeeper(seat.ID, false) || len(t.witnesses) == 2 && led.SetKeeper(t.seatOf(t.witnesses[0]), true)
+					return led.SetKeeper(seat.ID, false)
 				})
 				return !seat.Keeper && len(t.Former) == 0
 			})
@@ -121,7 +132,7 @@ func TestAPullThatHasLostItsPinsFailsIfAReadingHasMoved(t *testing.T) {
 var pullPinBugs = []plantedBug{
 	{
 		name: "fail a pull that loses its pins", file: "caller/query/pullpins.go", old: "Forgoable = true",
-		new: "Forgoable = !BUG", story: "TestAPullOutlastsARollingRestart",
+		new: "Forgoable = !BUG", story: "TestASlowPullOutlastsTheMovesOfAllItsKeepers",
 	},
 	{
 		name: "ask no second time in a pull that has lost its pins", file: "caller/query/pullpins.go", old: `p.run.pins.Forgone() == ""`,
