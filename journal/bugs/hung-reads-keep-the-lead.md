@@ -26,4 +26,7 @@ In the mock, with one scan in twenty taking 256 ms of disk, the races filled the
 
 So it was dropped, and `TestSlowScansAmongPromptOnesAreNotRaced` keeps it out. The mock's disks finish scans that were cancelled, which overstates the harm, and may explain the 105.
 
+**Not built.** A keeper could turn a scan away once none of its reads has ended for 150 ms, which a disk that is only queued would seldom show. But throttled disks work in slices of about that length, and so may a disk that is flushing.
+Each mistake sends the scan to a keeper that needs 4 to 20 times the disk, as above. It should be measured on capped disks before it is taken.
+
 **Tests.** `TestADiskWhoseReadsHangGivesUpLeadership` and `TestAWriteDoesWithoutALookUpThatHangs` both failed without the fix. On FUSE, all 29 writes of one run were then acknowledged, and `status` named the disk.
