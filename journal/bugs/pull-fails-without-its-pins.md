@@ -13,4 +13,6 @@ Pinning the rest again [is unsafe](../pinned-reads.md#the-design). Nor can a pul
 
 **What is left.** A pull that has lost its pins still fails, at its end, if a meter with several feeders or a whole feeder had a delete in its keys and times meanwhile.
 
+The first story of moves passed without the fix, which only its planted bug showed. Its keepers took turns among five machines, so one always had the range again, and kept its pin.
+
 **Tests.** `TestAPullOutlastsARollingRestart`, `TestASlowPullOutlastsTheMovesOfAllItsKeepers`, `TestAPullThatHasLostItsPinsGivesTheDeleteOfACorrectedPoint`, `TestAPullThatHasLostItsPinsFailsIfAReadingHasMoved`.
