@@ -9,4 +9,8 @@ Four bad results had been put down to a cause that nobody showed. This is what c
 | [A total lacked eight rows](checks-of-version-6.md#the-last-checks) with all clocks wrong. | They were slow together. | None. The clocks' values were not recorded, so that run cannot be made again. | Unproven. Slow clocks do end a total early, as the promises say. |
 | [73 points](changed-tests.md) were missing outside a gap, and two fault runs failed in CI. | Not traced; a starved host. | None. Their records are gone. | Unproven. |
 
-A trial shows that the cause gives such a result, and not that it gave that one. With several drivers, only a count after the last has ended can prove a loss.
+A trial shows that the cause gives such a result, and not that it gave that one.
+
+With `--whole-fleet`, a driver's final check read only its own feeders, where most readings are others'. A count after the last driver has ended would not do either, since batches that were given up and yet saved can make up for lost ones.
+So each driver now also reads back its own meters, against its record of acknowledgements. That needs no waiting for the others, and costs a query for each meter. It has not run on separate machines.
+`TestWritesThatAreLostOnAnotherDriversFeederAreFound` shows it.

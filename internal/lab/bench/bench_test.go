@@ -256,21 +256,58 @@ func (b forgetfulBatch) Send(ctx context.Context) error {
 	return b.Batch.Send(ctx)
 }
 
-func TestLostWritesAreFound(t *testing.T) {
-	t.Parallel()
-	r := &run{config: smallRun(t), log: quiet}
+// openRun returns one driver with no queries, and a store of its own.
+func openRun(t *testing.T, c Config) *run {
+	r := &run{config: c, log: quiet}
 	r.config.Rate = 0
 	var err error
 	r.mix, err = r.config.resolve()
 	must(t, err)
 	r.store, err = openStore(t.Context(), &r.config)
 	must(t, err)
-	defer r.store.close()
+	t.Cleanup(r.store.close)
+	return r
+}
+
+func (r *run) driveForgetfully(t *testing.T) *report.Report {
 	r.store.writer = &forgetful{Writer: r.store.writer, armed: func() bool { return r.live != nil }}
 	result, err := r.drive(t.Context())
 	must(t, err)
+	return result
+}
+
+func requireLossFound(t *testing.T, result *report.Report) {
+	t.Helper()
 	if result.Audit.Wrong == 0 || result.Err() == nil || !strings.Contains(result.Problems[0], "acknowledged and is missing") {
 		t.Errorf("final check %+v: %q", result.Audit, result.Problems)
+	}
+}
+
+func TestLostWritesAreFound(t *testing.T) {
+	t.Parallel()
+	requireLossFound(t, openRun(t, smallRun(t)).driveForgetfully(t))
+}
+
+// One of the two feeders is the other driver's, which cannot know what this one has had acknowledged.
+func TestWritesThatAreLostOnAnotherDriversFeederAreFound(t *testing.T) {
+	t.Parallel()
+	c := smallRun(t)
+	c.Meters, c.PastFeeders, c.Mix, c.Collectors = 4000, 0, "feeder-5m", scattered
+	r := openRun(t, c)
+	// It loads both drivers' history, and goes on as the second.
+	r.config.Shards, r.config.WholeFleet, r.config.Start, r.report = 2, true, time.Now(), new(report.Report)
+	for r.config.Shard = range 2 {
+		must(t, r.provideHistory(t.Context(), r.loadHistory))
+	}
+	r.config.Start = time.Time{}
+	result := r.driveForgetfully(t)
+	if requireLossFound(t, result); result.Audit.Queries != 1+2000 || result.Audit.Wrong < 2 {
+		t.Errorf("only its own feeder was found to be short: %+v", result.Audit)
+	}
+	r.store.writer, r.live = r.store.writer.(*forgetful).Writer, nil
+	result, err := r.drive(t.Context())
+	if must(t, err); result.Audit.Wrong+result.Audit.Unanswered > 0 {
+		t.Errorf("with nothing lost, the final check is %+v: %q", result.Audit, result.Problems)
 	}
 }
 

@@ -170,9 +170,17 @@ func persist(ctx context.Context, request func(context.Context) error) (failures
 	}
 }
 
-// audit reads back every feeder of this shard, over all time.
+// audit misses no reading that this shard had acknowledged, whatever the others have written or are still writing.
 func (r *run) audit(ctx context.Context) *report.Audit {
 	r.log.Print("reading everything back")
+	all, dealt := r.auditFeeders(ctx), r.auditOf(ctx, r.live.DealtQueries())
+	// Their points are counted by the shards that own their feeders.
+	all.Queries, all.Wrong, all.Unanswered = all.Queries+dealt.Queries, all.Wrong+dealt.Wrong, all.Unanswered+dealt.Unanswered
+	return all
+}
+
+// auditFeeders reads back every feeder of this shard, over all time.
+func (r *run) auditFeeders(ctx context.Context) *report.Audit {
 	// A backlog is read apart, so that the history after it need not be held point by point.
 	_, end := r.live.Slots()
 	if r.dataset.NoFeeder {

@@ -248,7 +248,7 @@ func (r *run) describe() []string {
 		}
 	}
 	note(c.Fault != "", "fault %s", c.Fault)
-	note(c.WholeFleet, "each driver asked about the whole fleet; the live readings of another's meters were checked if present, but not missed if absent")
+	note(c.WholeFleet, "each driver asked about the whole fleet; the live readings of another's meters were checked if present, and missed only by that driver's final check")
 	note(c.NoFeeder, "readings had no feeder, and the final check read at most %d meters", auditedMeters)
 	note(c.Gateway != "" || len(c.PIDs) > 0, "the servers' figures include processes beside the nodes")
 	note(c.Years > 0, "before that history came %d years, thinned to two minutes a month", c.Years)

@@ -129,6 +129,17 @@ func (f *Feed) position(meter, home int) (position int, ok bool) {
 // Covers reports whether the feed has every meter whose home is the feeder.
 func (f *Feed) Covers(feeder int) bool { return !f.dealt && f.dataset.Owns(feeder) }
 
+// DealtQueries asks for the live readings of each of the feed's meters, if those lie on other shards' feeders too.
+// No other shard knows which of them were acknowledged.
+func (f *Feed) DealtQueries() (queries []Query) {
+	from, to := f.Slots()
+	for position := f.first; f.dealt && position < f.end; position++ {
+		meter := f.meterAt(position)
+		queries = append(queries, Query{Index: meter, ID: f.dataset.Fleet.Meter(meter).Number, From: from, To: to})
+	}
+	return queries
+}
+
 // Fill adds a batch's points to the sink, and returns their number.
 func (f *Feed) Fill(e *Emitter, sink Sink, batch int) (points int) {
 	collector, round := f.locate(batch)
