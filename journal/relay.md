@@ -73,7 +73,7 @@ The first wording ended a write as unknown whenever a point in doubt was stale. 
 
 ## The model
 
-`experiments/gathering/check-relay.sh` runs it whole under each rule of ids, and then with each rule left out. The four whole runs are exhaustive, with 30 to 89 million states, and find no error. Each of the others breaks an assertion.
+`experiments/gathering/check-relay.sh` runs it whole under each rule of ids, and then with each rule left out. The four whole runs are exhaustive, with 30 to 89 million states, and find no error. Each of the others breaks an assertion. The two rules of the trail came later, and had [only one whole run](bugs/an-earlier-delete-left-points-in-doubt.md).
 
 It has one reading under two feeders, one sender, and any number of corrections, deletes by feeder and by meter, restores, registrations, changes of leader and splits. It asserts that:
 

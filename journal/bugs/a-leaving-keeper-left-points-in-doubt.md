@@ -12,7 +12,7 @@
 
 **Other causes.** The lead still shuns a last whole keeper that is stopping, slow, jammed, full, or the old seat of a move, and a witness leads while it bridges a partition.
 Such a leader now asks [its trail](an-earlier-delete-left-points-in-doubt.md). If nothing has written the keys since the era began, no offer was saved, and it takes the points as a plain write. The ids must not have changed in that time, or one could have been saved on another feeder.
-Spin checks the rule, and `TRACES_NO_WRITE` leaves it out. `TestALeaderThatCannotCompareSavesAPointInDoubtThatNothingHasWritten` shows it.
+Spin has checked the rule only for feeders that are not joined, and `TRACES_NO_WRITE` leaves it out. `TestALeaderThatCannotCompareSavesAPointInDoubtThatNothingHasWritten` shows it.
 
 **What remains.** Keys that the trail cannot rule out: those that are written, and readings no later than the range had when the term began. To settle them the leader would have to ask a keeper, which was not built.
 

@@ -20,7 +20,7 @@
 
 **A slip.** The first draft compared only each series' first and last point. A footprint lists the last apart from the rest, so it would have missed those between.
 
-**Checked** in Spin, under all four rules of ids. `NEW_LEADER_TRACES`, in which a new leader takes keys for unwritten, breaks an assertion, and is planted in the simulator too.
+**Checked** in Spin with feeders that are not joined: 41 million states, and no error. The runs for unique ids and for `emptyA` were stopped unfinished, with no error so far, and `emptyB` was not run. `NEW_LEADER_TRACES`, in which a new leader takes keys for unwritten, breaks an assertion, and is planted in the simulator too.
 
 **What remains.** The key, or one that the trail has blurred with it, was written since the era began: as when readings are deleted and at once sent again. The range then has the same entries as if the write's own add had been deleted.
 Only a receipt for each offer could tell. `TestKnownBugADeleteBeforeAWriteCanLeaveItsPointsInDoubt` now has that case.
