@@ -26,6 +26,8 @@ Turns alone would starve a pool that one gateway feeds. So a refusal says whethe
 
 All was saved after 9 and 10 s before, and after 10 s now.
 
+In one run of `experiments/pacing`, 68 real processes shared six cores with other work. Their 306 ranges were cut within 12 s and placed within 32. The cores were then far too few for the load: 11 of 300 batches were saved in 100 s. The old code was not run so.
+
 **Cost.** In a large cluster that is still young, one sample that goes unanswered can hold its client's large writes for up to 7.5 s.
 
 **Test.** `TestWritesThatWaitForALargeClusterSpareItsFounders`. The 3 s for a silent seat have no test of their own.

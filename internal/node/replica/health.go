@@ -153,7 +153,7 @@ func (s *seat) addReports(stats *cluster.RangeStats, silent []cluster.Seat) stri
 		if stats.Unavailable = true; len(silent) > 0 && (!forgotten || s.hindrance == "") {
 			return s.awaitedProblem(silent)
 		}
-		return cmp.Or(s.hindrance, "recovering after a restart")
+		return cmp.Or(s.hindrance, "recovering after a restart or a move")
 	case s.wholeKeepers(0) == 0:
 		stats.Unavailable = true
 		return s.historyProblem()

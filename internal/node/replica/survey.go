@@ -300,9 +300,9 @@ func (s *seat) concludeSurvey() bool {
 // recoveryProblem says what a recovering seat waits for.
 func (s *seat) recoveryProblem() string {
 	if s.recovery.goal != nil {
-		return "catching up after a restart"
+		return "catching up after a restart or a move"
 	}
-	return cmp.Or(s.surveyProblem(), "recovering after a restart")
+	return cmp.Or(s.surveyProblem(), "recovering after a restart or a move")
 }
 
 // surveyProblem says what keeps a survey from clearing the seat, if anything.
