@@ -16,4 +16,4 @@ We infer that the moves added more than they relieved: the same load later fitte
 **What might mend it.** The balancer could leave a range where it is once it has filled a second machine in a row. But the recorder's writes span all its feeders, so a split does not share them either.
 No change was tried. The simulator and the balancer's model charge nothing for a first connection, so neither could have judged one.
 
-About 140 of the failures were reads that the client refused at once, having asked one keeper of three.
+155 of the errors say that one keeper was busy, and that the client's earlier calls to it would use up the time. They name no other.

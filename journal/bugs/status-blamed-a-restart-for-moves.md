@@ -8,5 +8,5 @@
 
 **Fix.** They now say "after a restart or a move". No test covers the words.
 
-**Why the placing took 30 s.** About 15,000 seats moved (twice the count in half of the logs), each by several log entries. The servers' counters put that at about 11 s of every core, and a tenth of the servers were stopped for 40% of the time.
+**Why the placing took 30 s.** About 11,000 seats moved (twice the count in half of the logs), each by several log entries. The servers' counters put that at about 11 s of every core, and a tenth of the servers were stopped for 40% of the time.
 Some of the founders were full meanwhile, of [waiting writes](waiting-writes-crushed-the-founders.md) and [polls](every-node-polled-the-settings-four-times.md). Those two are mended. The moves are not: to reach 10 s, ranges would have to be founded where they belong.
