@@ -17,7 +17,7 @@ Entries that a timed-out request has listed stay listed. Its repeat lists them a
 **Fix.** From 67 nodes on, such a write [samples the directory alone](../presplitting.md#loads-by-district), and waits while that is cut and placed. The balancer's hold after presplitting does not follow such plans, since the points must then spread.
 An error in listing now also says which gatherer was awaited.
 
-**Cost.** Once in such a cluster's life, a load that brings over 50,000 new meters a second, or 500 for each node, waits for the placing. That took 7 s on 67 simulated machines, and HTTP writers get 503 meanwhile.
+**Cost.** Once in such a cluster's life, a load that brings over 50,000 new meters a second, or 500 for each node, waits for the placing. That took 7 s on 67 simulated machines, and 12 and 15 s in two runs on 160. HTTP writers get 503 meanwhile.
 
 **Test.** `TestALoadByDistrictInALargeClusterSpreadsTheDirectoryFirst`. Without the samples one machine leads all of the directory, and with the hold the points' range does not split.
 It shows the mechanism and not the collapse: the simulator charges nothing for handshakes or for a gatherer's work.
