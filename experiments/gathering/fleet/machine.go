@@ -28,10 +28,10 @@ type machine struct {
 	router                   *caller.Caller
 	gatherer                 *gather.Gatherer
 	links                    map[*machine]*link
-	slowness                 float64
+	slowness, spare          float64
 	dead, flooded, throttled bool
 
-	freeAt, paidAt, used, diedAt time.Duration
+	freeAt, paidAt, paid, used, diedAt time.Duration
 	packets                      int
 	onDeath                      []orphan
 }
@@ -52,13 +52,13 @@ func (m *machine) die() {
 }
 
 func (m *machine) steal() {
-	length := upTo(200 * time.Millisecond)
+	length := upTo(*stopLength)
 	m.freeAt = max(m.freeAt, now) + length
 	after(m.freeAt-now+length*3/2, m.steal)
 }
 
 func newMachine(addr string) *machine {
-	m := &machine{addr: addr, links: map[*machine]*link{}, slowness: 1 + dice.Float64()/2}
+	m := &machine{addr: addr, links: map[*machine]*link{}, slowness: 1 + dice.Float64()/2, spare: *spare}
 	m.router = caller.New(route.Config{
 		Seeds: []string{addr}, Rand: rand.New(rand.NewPCG(dice.Uint64(), 0)), IndexLife: 2 * time.Minute,
 		Cluster: version(), TimeOfDay: func() int64 { return int64(now) },
@@ -69,6 +69,17 @@ func newMachine(addr string) *machine {
 		d.Wake()
 	})
 	return m
+}
+
+// gauge tells the gatherer of its core, as a node does. A machine that has spent what its host allows has none idle.
+func (m *machine) gauge(paid time.Duration) {
+	idle := m.spare - float64(m.paid-paid)/float64(gather.GaugeEvery)
+	if m.paidAt > now+grace {
+		idle = 0
+	}
+	m.gatherer.Gauge(max(idle, 0), m.freeAt-now)
+	paid = m.paid
+	after(gather.GaugeEvery, func() { m.gauge(paid) })
 }
 
 func version() format.Speaker {
@@ -120,6 +131,7 @@ func (m *machine) serve(call *route.Call, send func([]byte)) {
 	case protocol.MethodParcel:
 		parcel := routetest.Decode[protocol.Parcel](call.Request)
 		m.gatherer.Meet(m.gatherer.Strangers(parcel))
+		m.charge(time.Duration(len(parcel.Items)) * *itemCost)
 		busy := m.gatherer.TurnsAway(m.behind())
 		m.gatherer.Open(parcel, func(item *protocol.ParcelItem, answer func(*protocol.GatherReply)) {
 			if busy && !item.Begun {
@@ -185,6 +197,9 @@ func (m *machine) lead(request *protocol.WriteRequest, send func([]byte)) {
 	logs := false
 	for _, piece := range request.Pieces {
 		r := elect(&ranges[piece.Range-1])
+		if len(piece.Batch) > 0 {
+			m.charge(time.Duration(batch.Batch(piece.Batch).Len()*fullBatch / *batchPoints) * *storeCost)
+		}
 		result, saves := protocol.WriteResult{Index: stamp()}, true
 		switch leader := byAddr[r.Seats[r.Leader-1].Node.Addr]; {
 		case leader != m && (!request.Relay || leader.dead):

@@ -15,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"meterline/internal/caller/gather"
 	"meterline/internal/cluster"
 	"meterline/internal/node/tree"
 	"meterline/internal/points/batch"
@@ -31,6 +32,11 @@ var (
 	newShare    = flag.Float64("new", 0.5, "new meters in the mean batch")
 	unknown     = flag.Float64("unknown", 0, "share of all meters that no range has at the start")
 	stolen      = flag.Float64("stolen", 0.02, "share of the machines whose hosts take two fifths of their time")
+	stopLength  = flag.Duration("stop", 200*time.Millisecond, "longest time for which such a host stops its machine")
+	weak        = flag.Float64("weak", 0, "share of the machines that have only two fifths as much to spare")
+	backlog     = flag.Duration("backlog", 0, "for how long batches have been failing at the start, as when ranges were being cut")
+	itemCost    = flag.Duration("item", 0, "price of one request in a parcel and of its answer, at each end")
+	storeCost   = flag.Duration("store", 0, "price of a point at its leader")
 	packet      = flag.Duration("packet", 150*time.Microsecond, "price of a message and its acknowledgement, at each end")
 	spare       = flag.Float64("spare", 0.3, "share of a core that replication and the host leave")
 	dial        = flag.Duration("dial", 200*time.Millisecond, "longest delay of a link that has been idle")
@@ -38,7 +44,8 @@ var (
 	ramp        = flag.Duration("ramp", 0, "time in which the load grows from a twentieth")
 	seconds     = flag.Int("seconds", 40, "length of the run")
 	kill        = flag.Duration("kill", 0, "when the victims fall silent")
-	victims     = flag.String("victims", "gcooooo", "a letter for each gatherer, courier and other machine")
+	victims     = flag.String("victims", "gcooooo", "a letter for each gatherer, courier and other machine, and s for each gatherer that only slows down")
+	slowdown    = flag.Float64("slowdown", 4, "how many times as long those then take for all work")
 	throttled   = flag.Int("throttled", 0, "gatherers whose work always waits so long for the core that they count as busy")
 	bodyCost    = flag.Duration("body", 0, "price of taking in and parsing a batch's lines, at each try")
 	resendFor   = flag.Duration("resend", 30*time.Second, "how long a failed batch is sent again each second")
@@ -74,7 +81,7 @@ var (
 	waits    []time.Duration
 	overdue  = map[*batch.Builder]bool{}
 
-	offered, unsaved int
+	offered, unsaved, abandoned int
 )
 
 func main() {
@@ -87,7 +94,7 @@ func main() {
 		}
 	}
 	slices.Sort(all.waits)
-	fmt.Printf("in all: %d of %d batches saved, %d failed tries, no backlog from %d s%s\n", len(all.waits), offered, all.failed, clearAt, quantiles(all.waits))
+	fmt.Printf("in all: %d of %d batches saved, %d failed tries, %d given up, no backlog from %d s%s\n", len(all.waits), offered, all.failed, abandoned, clearAt, quantiles(all.waits))
 }
 
 // period is what came of reportEvery seconds.
@@ -107,7 +114,18 @@ func run() (periods []period) {
 	}
 	cutRanges()
 	gatherers, carriers := drawPlan()
-	collect(0)
+	for i, m := range machines {
+		after(gather.GaugeEvery*time.Duration(i)/time.Duration(*servers), func() { m.gauge(0) })
+	}
+	early := int(backlog.Seconds() * float64(*rate))
+	for number := range early {
+		points, dueAt := batchOf(number), now-*backlog+time.Duration(number)*time.Second/time.Duration(*rate)
+		after(upTo(writeTimeout+time.Second), func() { write(points, dueAt) })
+	}
+	collect(early)
+	for _, m := range machines[*servers-int(*weak*float64(*servers)):] {
+		m.spare *= 0.4
+	}
 	for _, m := range machines[:int(*stolen*float64(*servers))] {
 		after(upTo(time.Second), m.steal)
 	}
@@ -116,6 +134,9 @@ func run() (periods []period) {
 	}
 	if *kill > 0 {
 		after(*kill, func() {
+			for _, m := range gatherers[:strings.Count(*victims, "s")] {
+				m.slowness *= *slowdown
+			}
 			strike(gatherers, strings.Count(*victims, "g"))
 			strike(carriers, strings.Count(*victims, "c"))
 			strike(slices.DeleteFunc(slices.Clone(machines), func(m *machine) bool {
@@ -209,13 +230,12 @@ func drawPlan() (gatherers, carriers []*machine) {
 	return gatherers, carriers
 }
 
-// collect sends the batch of a number, and later the next.
-func collect(number int) {
+func batchOf(number int) *batch.Builder {
 	points, own := new(batch.Builder), rand.New(rand.NewPCG(uint64(number%(*rate*int(interval.Seconds()))), 0))
 	var series []byte
 	add := func(by *rand.Rand, channel string) {
 		series = keys.AppendSeries(series[:0], feeders[by.IntN(len(feeders))], strconv.Itoa(by.IntN(*servers*50_000)), channel)
-		points.Add(series, int64(now), 1)
+		points.Add(series, int64(number), 1)
 	}
 	for range *batchPoints {
 		if own.Float64() < *unknown {
@@ -228,7 +248,12 @@ func collect(number int) {
 		}
 	}
 	offered, unsaved = offered+1, unsaved+1
-	write(points, now)
+	return points
+}
+
+// collect sends the batch of a number, and later the next.
+func collect(number int) {
+	write(batchOf(number), now)
 	gap := time.Second / time.Duration(*rate)
 	if now < began+*ramp {
 		gap = time.Duration(float64(gap) * math.Pow(20, float64(began+*ramp-now)/float64(*ramp)))
@@ -258,7 +283,8 @@ func write(points *batch.Builder, dueAt time.Duration) {
 			after(time.Second, func() { write(points, dueAt) })
 		default:
 			tally["abandoned"]++
-			unsaved--
+			unsaved, abandoned = unsaved-1, abandoned+1
+			delete(overdue, points)
 		}
 	}
 	if *bodyCost > 0 {

@@ -60,14 +60,21 @@ const idleShare, grace = 0.65, 400 * time.Millisecond
 // work queues for the machine's one core.
 func (m *machine) work(cost time.Duration, then func()) {
 	cost = time.Duration(float64(cost) * m.slowness)
-	m.used += cost
-	m.paidAt = max(m.paidAt, now) + time.Duration(float64(cost) / *spare)
+	m.used, m.paid = m.used+cost, m.paid+cost
+	m.paidAt = max(m.paidAt, now) + time.Duration(float64(cost)/m.spare)
 	m.freeAt = max(max(m.freeAt, now)+time.Duration(float64(cost)/idleShare), m.paidAt-grace)
 	after(m.freeAt-now, func() {
 		if !m.dead {
 			then()
 		}
 	})
+}
+
+// charge is for work that nothing waits for but the machine's next.
+func (m *machine) charge(cost time.Duration) {
+	if cost > 0 {
+		m.work(cost, func() {})
+	}
 }
 
 func packetCost(bytes int) time.Duration {
@@ -184,7 +191,9 @@ func (s *stream) Send() {
 		s.SendAfter(l.readyAt - now)
 		return
 	}
-	s.sent = true
+	if s.sent = true; s.call.Method == protocol.MethodParcel && *itemCost > 0 {
+		s.charge(time.Duration(len(routetest.Decode[protocol.Parcel](s.call.Request).Items)) * *itemCost)
+	}
 	back := func(bytes int, arrive func()) {
 		to.send(s.machine, l, bytes, func() {
 			if !s.closed {

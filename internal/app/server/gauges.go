@@ -38,9 +38,11 @@ func (r *runner) gauge(ctx context.Context) error {
 		if gauges.LongestSync = time.Duration(r.longestSync.Swap(0)); began != 0 {
 			gauges.LongestSync = max(gauges.LongestSync, now-began)
 		}
+		late := now - idleness.at.Truncate(gaugeEvery) - gaugeEvery
 		measured, idle := gauges, idleness.measure(now, gauges.CPU)
 		r.metrics.idle.Set(idle)
 		r.gatherer.SetRoom(idle)
+		r.gatherer.Gauge(idle, late)
 		for class := range flow.Classes {
 			measured.Refused += r.gate.Refused(class)
 		}

@@ -14,7 +14,9 @@ import (
 type answers struct {
 	route.Env
 	clock func() time.Duration
-	send  func(frame *protocol.ParcelReply, last bool)
+	// shortage is nil unless the parcel's sender speaks version 7.
+	shortage *shortage
+	send     func(frame *protocol.ParcelReply, last bool)
 
 	mu sync.Mutex
 	Departure
@@ -32,6 +34,9 @@ func (g *Gatherer) Open(parcel *protocol.Parcel, take func(*protocol.ParcelItem,
 		return
 	}
 	a := &answers{Env: route.Env{Router: g.router}, clock: g.clock, send: send, Departure: Departure{LeaveAt: route.Forever}, awaited: len(parcel.Items), quiet: frameGap(paceOf(&parcel.Items[0].Request))}
+	if !parcel.Items[0].Request.Era.IsZero() {
+		a.shortage = &g.shortage
+	}
 	cameAt := g.clock()
 	for i := range parcel.Items {
 		item := &parcel.Items[i]
@@ -59,10 +64,10 @@ func frameGap(pace time.Duration) time.Duration { return pace + flow.Silence }
 
 // answerWait is how long an answer waits for the rest of its parcel's, which came so long ago.
 func answerWait(carried bool, pace, age time.Duration, reply *protocol.GatherReply) time.Duration {
-	if reply.Gone {
+	if reply.Gone || carried && reply.Fault.Code == protocol.Unavailable {
 		return 0
 	}
-	if !carried || age > 2*pace || reply.Fault.Code == protocol.Unavailable ||
+	if !carried || age > 2*pace ||
 		slices.ContainsFunc(reply.Unsaved, func(s protocol.Stretch) bool { return s.Fate == protocol.Doubted }) {
 		return pace / 4
 	}
@@ -82,6 +87,9 @@ func (a *answers) add(answer protocol.ParcelAnswer, wait time.Duration) {
 
 // flush needs mu, which keeps the frames in order.
 func (a *answers) flush() {
+	if why := a.shortage.get(); why != 0 {
+		_ = a.unsent.Short.Set(atVersion7, why)
+	}
 	a.send(&a.unsent, a.awaited == 0)
 	a.unsent, a.LeaveAt, a.spoken, a.Closed = protocol.ParcelReply{}, a.clock()+a.quiet, true, a.awaited == 0
 }

@@ -125,6 +125,19 @@ func (c *cargo) isAboard(i int) bool {
 	return slices.ContainsFunc(c.refs[c.places[i].firstRef:c.places[i+1].firstRef], func(p ref) bool { return p.load != nil })
 }
 
+// hasManySenders reports whether a piece has points of ManyPieces offers or more.
+func (c *cargo) hasManySenders(p *write.Piece) bool {
+	seen := make([]*load, 0, ManyPieces)
+	for _, point := range c.refs[c.places[p.From].firstRef:c.places[p.To].firstRef] {
+		if point.load != nil && !slices.Contains(seen, point.load) {
+			if seen = append(seen, point.load); len(seen) == ManyPieces {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // series yields the places of a piece, each with the position of its series.
 func (c *cargo) series(p *write.Piece) iter.Seq2[int, uint32] {
 	return func(yield func(int, uint32) bool) {

@@ -18,6 +18,9 @@ import (
 // A client's writes go on to its next courier once they have given one so many points in a beat.
 const pointsPerCourier = 32 << 10
 
+// A client passes over couriers that are short of time, but only among its first courierChoices. In an overload it would otherwise dial them all.
+const courierChoices = 3
+
 // consignments spreads a client's writes over as few couriers as will do, so that its links to them stay in use.
 type consignments struct {
 	mu sync.Mutex
@@ -75,6 +78,10 @@ func (s *Sender) suspectsLast(now time.Duration, addrs []string, first int) []st
 			suspects = append(suspects, addr)
 		}
 	}
+	hasTime := func(addr string) bool { return !s.standings.passesOver(now, addr) }
+	if at := slices.IndexFunc(sound[:min(len(sound), courierChoices)], hasTime); at > 0 {
+		sound[0], sound[at] = sound[at], sound[0]
+	}
 	return append(sound, suspects...)
 }
 
@@ -112,6 +119,11 @@ func (d *Dispatch) SendParcels() {
 		if c.call != nil {
 			continue
 		}
+		c.onFrame = func(short bool) {
+			if short {
+				d.sender.standings.shun(d.Now, c.courier, firstRest)
+			}
+		}
 		c.send(&d.Env, c.courier)
 		for _, sh := range c.shares {
 			sh.call = c.call
@@ -140,7 +152,7 @@ func (d *Dispatch) takeCarried(c *consignment, sh *Share, reply *protocol.Gather
 	}
 	if reply.Fault.Code == protocol.Unavailable {
 		sh.unreached = true
-		d.Router.Shun(d.Now, sh.Gatherers[0])
+		d.sender.standings.shun(d.Now, sh.Gatherers[0], shunTime)
 	}
 	d.taker.Take(sh, reply, ByCourier)
 }

@@ -103,6 +103,9 @@ func (g *Gatherer) carry(item protocol.ParcelItem, answer func(*protocol.GatherR
 	if g.hasRoad(item.To) && g.router.AvoidsGatherer(g.clock(), item.To, paceOf(&item.Request)) {
 		return Refuse(protocol.Unavailable, "it has stopped answering its courier")
 	}
+	if !item.Request.Era.IsZero() && g.standings.passesOver(g.clock(), item.To) {
+		return Refuse(protocol.Unavailable, "it is short of time")
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	addr, road, now := item.To, g.roads[item.To], g.clock()
@@ -187,6 +190,7 @@ func (t *trip) Step(now time.Duration) {
 			return
 		}
 		t.Deadline = now + WaveLife + flow.Memory
+		t.parcel.onFrame = func(short bool) { t.courier.standings.note(t.Now, t.addr, short) }
 		t.parcel.send(&t.Env, t.addr)
 	}
 	if t.parcel.listen(&t.Env, WaveLife, true) {

@@ -172,7 +172,7 @@ func (d *Dispatch) shuns(sh *Share) bool {
 	if d.Carried {
 		least = cluster.Voters
 	}
-	return len(sh.Gatherers) > least && d.Router.Shuns(d.Now, sh.Gatherers[0])
+	return len(sh.Gatherers) > least && d.sender.standings.passesOver(d.Now, sh.Gatherers[0])
 }
 
 // NewRequest returns one that has only what the plan says.

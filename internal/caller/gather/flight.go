@@ -248,6 +248,9 @@ func (f *flight) isOutOfReach(p *write.Piece, leg *leg) bool {
 		return true
 	}
 	// Hundreds of senders would each have to find the range and connect to it, and could then only wait as the flight does.
+	if (p.MayBeCutOff || p.HeardAt > f.leftAt) && f.hasManySenders(p) { // a leader that is only slow would never recover from their calls
+		return false
+	}
 	silentSince := p.HeardAt
 	if leg != nil && !p.MayBeCutOff {
 		silentSince = max(silentSince, leg.hedgedAt)

@@ -45,7 +45,10 @@ type Gatherer struct {
 	maxBytes int
 	// full means that the machine has few cores to spare.
 	full     atomic.Bool
+	shortage shortage
 	vouchers vouchers
+	// standings are the courier's own. To share its sender's would have couriers pass on each other's refusals without end.
+	standings standings
 
 	mu     sync.Mutex
 	roads  map[string]*road

@@ -213,13 +213,14 @@ func (o *offers) Close() {
 	// If the write has had its outcome, those ranges do answer. Its client's next writes would each be left in doubt there too.
 	if o.Rounds.Complete() || o.Rounds.Failure != nil {
 		for _, addr := range o.cutOff {
-			o.Router.Shun(o.Now, addr)
+			o.sender.standings.shun(o.Now, addr, shunTime)
 		}
 	}
 	if o.Passage != nil {
 		refused := slices.ContainsFunc(o.Shares, func(sh *Share) bool { return sh.Refusals > 0 })
+		o.Passage.TimedOut = o.Now >= o.Deadline
 		hadTime := o.Now >= o.Passage.EnteredAt+carriedBeats*o.Pace
-		o.Passage.Failed = o.Now >= o.Deadline && hadTime && (refused || len(o.Shares) > max(len(o.all)/fewLate, 1))
+		o.Passage.Failed = o.Passage.TimedOut && hadTime && (refused || len(o.Shares) > max(len(o.all)/fewLate, 1))
 	}
 	o.Dispatch.Close()
 }

@@ -31,6 +31,8 @@ type parcel struct {
 	call   *route.Call
 	// heardAt is when it last had a frame.
 	heardAt time.Duration
+	// onFrame hears whether its node says that it is short of time.
+	onFrame func(short bool)
 	// failed means that the answers from now on stand for the call's failure.
 	failed bool
 }
@@ -117,6 +119,7 @@ func (p *parcel) takeFrame(e *route.Env) error {
 	}
 	e.Router.Reached(e.Now, p.call.Addr, true)
 	p.heardAt = e.Now
+	p.onFrame(!reply.Short.IsZero())
 	delayed := e.WasDelayed()
 	for i := range reply.Answers {
 		reply.Answers[i].Reply.Strained = reply.Answers[i].Reply.Strained || delayed

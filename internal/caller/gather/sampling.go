@@ -73,6 +73,9 @@ func (s *scatter) awaitsRanges(plan *protocol.GatherPlan, maySend bool) bool {
 	if s.held || waits && s.Now >= s.judgedAt+flow.Memory { // a sample that is let by is answered sooner
 		s.sender.patience.note(s.Now, plan.Ranges, youth.Presplitting)
 	}
+	if s.held {
+		s.sender.throttle.expectBacklog(s.Now)
+	}
 	if s.wasHeld = s.wasHeld || s.held; s.held || !waits {
 		s.endSampling()
 		return s.held

@@ -26,6 +26,7 @@ type Sender struct {
 	plans     plans
 	former    FormerSender
 	permits   permits
+	standings standings
 	throttle  throttle
 	patience  patience
 	// era is the newest that it has heard of. A node shares it with its Gatherer.

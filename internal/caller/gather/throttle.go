@@ -14,6 +14,8 @@ const (
 	// A throttle lets leastCarried writes through at once. It opens fully when it has had no work for throttleMemory.
 	leastCarried   = 2
 	throttleMemory = 5 * time.Second
+	// A backlog begins with so many at once, which doubles each time that they are saved.
+	firstOfBacklog = 4
 )
 
 // throttle bounds a client's carried writes while the cluster is behind with them.
@@ -43,6 +45,13 @@ func (t *throttle) enter(now time.Duration) bool {
 	return true
 }
 
+// expectBacklog is for while writes are kept waiting, and so pile up with their senders.
+func (t *throttle) expectBacklog(now time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.width, t.openAt = firstOfBacklog, now+throttleMemory
+}
+
 func (t *throttle) inUse() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -54,6 +63,8 @@ type Passage struct {
 	EnteredAt time.Duration
 	// Refused means that a node has shown that it is short of room.
 	Refused bool
+	// TimedOut means that it has, for whatever reason.
+	TimedOut bool
 	// These count only the shares that have met load. Any other waits for a range, and must hold up no other write.
 	Slow, Failed bool
 }
@@ -68,6 +79,7 @@ func (t *throttle) leave(now time.Duration, p Passage) {
 		}
 	}
 	switch t.out--; {
+	case p.TimedOut && !p.Failed: // that is no sign of room
 	case !p.Slow && !p.Failed && !p.Refused:
 		t.width++
 	case !p.Slow && !p.Failed:

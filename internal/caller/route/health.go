@@ -67,9 +67,7 @@ type node struct {
 	reachedAt, askedAt, askGap time.Duration
 	// failed means that it is a suspect for a failed call, and not only for lost races.
 	failed bool
-	// shunnedUntil is a while after it was found unable to gather.
-	shunnedUntil time.Duration
-	doubts       doubts
+	doubts doubts
 }
 
 func (h *health) node(addr string) *node {
@@ -311,20 +309,6 @@ func (r *Router) Sound(call *Call) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	call.node.strikes, call.node.probeGap = 0, 0
-}
-
-// Shun sends the next writes straight to another gatherer. It is no strike, as this client may well reach the node.
-func (r *Router) Shun(now time.Duration, addr string) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.health.node(addr).shunnedUntil = now + lastProbe
-}
-
-// Shuns reports whether Shun has lately been called for a gatherer.
-func (r *Router) Shuns(now time.Duration, addr string) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return now < r.health.node(addr).shunnedUntil
 }
 
 // Costs ranks the orders of keepers' old history for one shape of scan.

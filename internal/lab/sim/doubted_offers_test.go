@@ -54,8 +54,8 @@ var senderBugs = []plantedBug{
 		new: "o.Begun || BUG || o.mayBegin()", story: "TestAWriteOffersNothingWhileOneOfItsGatherersIsBehind",
 	},
 	{
-		name: "stay with a gatherer that is cut off from a range", file: "caller/gather/offer.go", old: "o.Router.Shun(o.Now, addr)",
-		new: "if !BUG {\no.Router.Shun(o.Now, addr)\n}", story: "TestAGathererThatIsCutOffLeavesOnlyOneCorrectionUnknown",
+		name: "stay with a gatherer that is cut off from a range", file: "caller/gather/offer.go", old: "o.sender.standings.shun(o.Now, addr, shunTime)",
+		new: "if !BUG {\no.sender.standings.shun(o.Now, addr, shunTime)\n}", story: "TestAGathererThatIsCutOffLeavesOnlyOneCorrectionUnknown",
 	},
 	{
 		name: "call a courier that has failed", file: "caller/gather/consign.go", old: "} else if !s.router.AvoidsGatherer(",

@@ -1,5 +1,7 @@
 package protocol
 
+import "meterline/internal/base/format"
+
 //go:generate go tool msgp -io=false -tests=false
 //msgp:tuple Parcel ParcelItem ParcelReply ParcelAnswer
 //msgp:limit arrays:4096
@@ -22,7 +24,22 @@ type ParcelItem struct {
 }
 
 // ParcelReply is one frame. The frames answer each item once, in any order.
-type ParcelReply struct{ Answers []ParcelAnswer }
+type ParcelReply struct {
+	Answers []ParcelAnswer
+	// Short is set while the node is short of time, and so had better neither carry nor gather.
+	Short format.Field[format.V7, Shortage]
+}
+
+// Shortage says why.
+type Shortage uint8
+
+// The shortages.
+const (
+	// FullCores: hardly any of their time is idle.
+	FullCores Shortage = iota + 1
+	// Stalls: the process is often held up, as by its host.
+	Stalls
+)
 
 // ParcelAnswer is for the item at a position.
 type ParcelAnswer struct {

@@ -3,6 +3,8 @@
 package protocol
 
 import (
+	"meterline/internal/base/format"
+
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -185,7 +187,35 @@ func (z *ParcelItem) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *ParcelReply) MarshalMsg(b []byte) (o []byte, err error) {
+func (z Shortage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Shortage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Shortage(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Shortage) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *plainParcelReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1
 	o = append(o, 0x91)
@@ -204,7 +234,7 @@ func (z *ParcelReply) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *ParcelReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *plainParcelReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -257,10 +287,35 @@ func (z *ParcelReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *ParcelReply) Msgsize() (s int) {
+func (z *plainParcelReply) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Answers {
 		s += 1 + msgp.Uint32Size + z.Answers[za0001].Reply.Msgsize()
 	}
 	return
+}
+
+type plainParcelReply ParcelReply
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ParcelReply) MarshalMsg(b []byte) ([]byte, error) {
+	if z.Short.IsZero() {
+		return (*plainParcelReply)(z).MarshalMsg(b)
+	}
+	return format.AppendExtended(b, (*plainParcelReply)(z), format.SlotOf(&z.Short))
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ParcelReply) UnmarshalMsg(b []byte) ([]byte, error) {
+	var unset ParcelReply
+	z.Short = unset.Short
+	if !format.IsExtended(b) {
+		return (*plainParcelReply)(z).UnmarshalMsg(b)
+	}
+	return format.ReadExtended(b, (*plainParcelReply)(z), format.SlotOf(&z.Short))
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ParcelReply) Msgsize() int {
+	return format.SizeExtended((*plainParcelReply)(z), format.SlotOf(&z.Short))
 }

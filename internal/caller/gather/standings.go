@@ -1,0 +1,109 @@
+package gather
+
+import (
+	"maps"
+	"sync"
+	"time"
+
+	"meterline/internal/base/flow"
+)
+
+// Nearly every write needs every gatherer, and a range on every node. So one node that lives but is short of time would hold up them all.
+// Its frames say so. A sender then turns to another courier, and a courier gives such a gatherer a rest, so that its span goes to its successor.
+// If many gatherers lag, it is the load. Their successors would lag as well, and have all their ranges to find and dial besides, so none gets a rest.
+// See journal/slow-gatherers.md.
+
+const (
+	// A gatherer gets a rest when it has lagged for lagPatience, unless over one in fewLagging of them do.
+	lagPatience, fewLagging = flow.Memory / 2, 3
+	// A rest doubles each time that the gatherer lags again just after it.
+	firstRest, longestRest = 10 * time.Second, 80 * time.Second
+	// A gatherer that has been found unable is left alone for shunTime.
+	shunTime = 4 * time.Second
+	// One that has not been heard of for standingLife is forgotten.
+	standingLife = 5 * time.Second
+)
+
+// standings has how gatherers and couriers have lately served one caller. Any goroutine may use it.
+type standings struct {
+	mu      sync.Mutex
+	byAddr  map[string]*standing
+	sweptAt time.Duration
+}
+
+type standing struct {
+	// lagsSince is when it began to say that it is short of time, or zero. It was last heard of at heardAt.
+	lagsSince, heardAt time.Duration
+	// Its latest rest was so long, and ends at restedAt.
+	rest, restedAt time.Duration
+	shunnedUntil   time.Duration
+}
+
+// of needs mu.
+func (s *standings) of(now time.Duration, addr string) *standing {
+	if s.byAddr == nil {
+		s.byAddr = map[string]*standing{}
+	} else if now >= s.sweptAt+flow.Memory {
+		maps.DeleteFunc(s.byAddr, func(_ string, old *standing) bool {
+			return now > max(old.heardAt+standingLife, old.restedAt+old.rest, old.shunnedUntil)
+		})
+		s.sweptAt = now
+	}
+	if s.byAddr[addr] == nil {
+		s.byAddr[addr] = new(standing)
+	}
+	own := s.byAddr[addr]
+	own.heardAt = now
+	return own
+}
+
+// note takes what a frame of a gatherer says.
+func (s *standings) note(now time.Duration, addr string, short bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	own := s.of(now, addr)
+	switch {
+	case now < own.restedAt: // of a call from before its rest
+		return
+	case !short:
+		own.lagsSince = 0
+		return
+	case own.lagsSince == 0:
+		own.lagsSince = now
+	}
+	relapses := now < own.restedAt+own.rest
+	if !relapses && now < own.lagsSince+lagPatience || !s.fewLag(now) {
+		return
+	}
+	if own.rest = min(2*own.rest, longestRest); !relapses {
+		own.rest = firstRest
+	}
+	own.restedAt, own.lagsSince = now+own.rest, 0
+}
+
+// fewLag counts those that rest too. It needs mu.
+func (s *standings) fewLag(now time.Duration) bool {
+	lagging := 0
+	for _, each := range s.byAddr {
+		if each.lagsSince != 0 || now < each.restedAt {
+			lagging++
+		}
+	}
+	return lagging*fewLagging <= len(s.byAddr)
+}
+
+// shun is a sender's, for a courier that is short of time, or a gatherer that does not reach some range or that a courier has ruled out.
+func (s *standings) shun(now time.Duration, addr string, length time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	own := s.of(now, addr)
+	own.shunnedUntil = max(own.shunnedUntil, now+length)
+}
+
+// passesOver reports whether a node rests or is shunned.
+func (s *standings) passesOver(now time.Duration, addr string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	own := s.byAddr[addr]
+	return own != nil && now < max(own.restedAt, own.shunnedUntil)
+}
