@@ -34,7 +34,7 @@ func (q *Queue[T]) Load(now time.Duration, c Class) Load {
 		return Load{}
 	}
 	load := loadOf(now-k.jobs[k.first].since, QueueTarget)
-	if c == Write && len(k.jobs)-k.first <= Few && max(q.Load(now, Small).RetryAfter, q.Load(now, Scan).RetryAfter) > 0 {
+	if c == Write && len(k.jobs)-k.first <= Few && max(q.Load(now, Small).RetryAfter, q.Load(now, Scan).RetryAfter, q.Load(now, Check).RetryAfter) > 0 {
 		return Load{Congested: load.Congested}
 	}
 	return load
@@ -82,6 +82,16 @@ func (q *Queue[T]) Push(now time.Duration, c Class, work T) {
 	k.used = max(k.used, q.clock) // an idle class saves nothing up
 	k.jobs = append(k.jobs, job[T]{work, now})
 	q.size++
+}
+
+// Resume adds work that has had a core, and given way. A check goes on before later ones, since it is of no use until it ends:
+// if they took turns, each would take as long as all. Other work goes last, so that short answers pass long ones.
+func (q *Queue[T]) Resume(now time.Duration, c Class, work T) {
+	q.Push(now, c, work)
+	if waiting := q.classes[c].jobs[q.classes[c].first:]; c == Check {
+		copy(waiting[1:], waiting)
+		waiting[0].work = work
+	}
 }
 
 // Pop returns the work to do next. The caller reports the time that it took to Charge.
