@@ -32,8 +32,8 @@ type machine struct {
 	dead, flooded, throttled bool
 
 	freeAt, paidAt, paid, used, diedAt time.Duration
-	packets                      int
-	onDeath                      []orphan
+	packets                            int
+	onDeath                            []orphan
 }
 
 // orphan is a write that came through a machine, and what its collector does if that dies.
@@ -202,6 +202,9 @@ func (m *machine) lead(request *protocol.WriteRequest, send func([]byte)) {
 		}
 		result, saves := protocol.WriteResult{Index: stamp()}, true
 		switch leader := byAddr[r.Seats[r.Leader-1].Node.Addr]; {
+		case int(r.ID) == len(ranges)-1 && now >= began+*kill && now < began+*kill+*halt:
+			tally["halted"]++
+			result.Fault.Code = protocol.NotLeader
 		case leader != m && (!request.Relay || leader.dead):
 			tally["not-leader"]++
 			result.Fault = protocol.Fault{Code: protocol.NotLeader, Routes: []cluster.Route{*r}}

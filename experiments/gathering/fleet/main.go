@@ -44,6 +44,7 @@ var (
 	ramp        = flag.Duration("ramp", 0, "time in which the load grows from a twentieth")
 	seconds     = flag.Int("seconds", 40, "length of the run")
 	kill        = flag.Duration("kill", 0, "when the victims fall silent")
+	halt        = flag.Duration("halt", 0, "for how long one range then has no leader")
 	victims     = flag.String("victims", "gcooooo", "a letter for each gatherer, courier and other machine, and s for each gatherer that only slows down")
 	slowdown    = flag.Float64("slowdown", 4, "how many times as long those then take for all work")
 	throttled   = flag.Int("throttled", 0, "gatherers whose work always waits so long for the core that they count as busy")

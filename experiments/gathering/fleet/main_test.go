@@ -54,6 +54,23 @@ func requireCatchingUp(t *testing.T) {
 	}
 }
 
+// It is the end of a cold start. Before nodes that are short of time were passed over, it saved under half in most seeds.
+func TestABacklogIsTakenInBesideWeakAndStallingHosts(t *testing.T) {
+	if os.Getenv(oneSeedVariable) == "" {
+		if out, err := playSeed(t, 1); err != nil {
+			t.Errorf("%v\n%s", err, out)
+		}
+		return
+	}
+	*servers, *rate, *batchPoints, *unknown, *backlog, *presplit = 120, 100, 260, 1, 20*time.Second, 5*time.Second
+	*spare, *weak, *stolen, *stopLength, *dial = 0.6, 0.1, 0.1, 500*time.Millisecond, 600*time.Millisecond
+	*bodyCost, *itemCost, *storeCost = 10*time.Millisecond, 25*time.Microsecond, 1500*time.Nanosecond
+	*stall, *resendFor, *seconds = 0, time.Minute, 35
+	if run(); unsaved+abandoned > offered/20 {
+		t.Errorf("of %d batches, %d are unsaved and %d given up", offered, unsaved, abandoned)
+	}
+}
+
 // With -tickets it fails in every seed.
 func TestAFleetOfNewMetersIsTakenInBesideSlowHosts(t *testing.T) {
 	if os.Getenv(oneSeedVariable) == "" {

@@ -75,6 +75,27 @@ func TestTheThrottleLeavesRoomForTheCalmRate(t *testing.T) {
 	}
 }
 
+func TestABacklogIsLetInOnlyAsItIsSaved(t *testing.T) {
+	for timedOut, want := range map[bool]int{false: 8 * firstOfBacklog, true: firstOfBacklog} {
+		var th throttle
+		now, out := time.Second, 0
+		th.expectBacklog(now)
+		for range 4 {
+			for out = 0; out < 1000 && th.enter(now); {
+				out++
+			}
+			entered := now
+			now += 3 * time.Second
+			for range out {
+				th.leave(now, Passage{EnteredAt: entered, TimedOut: timedOut})
+			}
+		}
+		if out != want {
+			t.Errorf("after three rounds that timed out %v, it lets %d in", timedOut, out)
+		}
+	}
+}
+
 func TestABusyNodeTurnsWritesAwayOnlyWhileAnOfferIsLate(t *testing.T) {
 	g := idleGatherer()
 	now := time.Second

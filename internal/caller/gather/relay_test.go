@@ -353,6 +353,25 @@ func TestACarriedFlightWaitsOnlyForALeaderThatItReaches(t *testing.T) {
 	}
 }
 
+// Each would call the leader, which may be silent only for its load.
+func TestAFlightKeepsThePointsOfManySendersWhileASeatAnswers(t *testing.T) {
+	b := newBench(t, true)
+	b.lead = savesAll
+	b.offer(5, reading{1, 0, 10})
+	b.runFor(WarmUp)
+	b.unreached = b.routes[1].Seats[0].Node.Addr
+	b.lead = func(*protocol.WritePiece) (*protocol.WriteResult, time.Duration) {
+		return &protocol.WriteResult{Fault: protocol.Fault{Code: protocol.NotLeader, Routes: b.routes[1:2]}}, 0
+	}
+	var offers []*answered
+	for meter := range ManyPieces {
+		offers = append(offers, b.offer(5, reading{1, meter + 1, 10}))
+	}
+	if b.finish(); offers[0].took < answerBy {
+		t.Errorf("they went back after %s", offers[0].took)
+	}
+}
+
 // Every reading has a value of its own, so the leaders' side knows which of them an attempt has saved.
 func TestNoAnswerPromisesMoreThanTheLeadersDid(t *testing.T) {
 	seen := map[protocol.Fate]int{}

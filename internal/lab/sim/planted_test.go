@@ -35,7 +35,7 @@ type plantedBug struct {
 	unchecked bool
 }
 
-var plantedBugs = slices.Concat(admissionBugs, namingBugs, pinBugs, pullPinBugs, sheddingBugs, ageBugs, windowBugs, sightingBugs, offerBugs, placementBugs, patienceBugs, shutdownBugs, orderingBugs, turnBugs, idsBugs, boundBugs, influxBugs, gatheringBugs, relayBugs, courierBugs, senderBugs, planBugs, rowBugs, districtBugs, stayBugs, invalidBugs, storedFigureBugs, changeBugs, backupBugs, bookBugs, probeBugs, upgradeBugs, conversionBugs, membershipBugs, spacingBugs, newcomerBugs, listingBugs, legacyBugs, otherBugs)
+var plantedBugs = slices.Concat(admissionBugs, namingBugs, pinBugs, pullPinBugs, sheddingBugs, ageBugs, windowBugs, sightingBugs, offerBugs, placementBugs, patienceBugs, shutdownBugs, orderingBugs, turnBugs, idsBugs, boundBugs, influxBugs, gatheringBugs, relayBugs, courierBugs, shortageBugs, senderBugs, planBugs, rowBugs, districtBugs, stayBugs, invalidBugs, storedFigureBugs, changeBugs, backupBugs, bookBugs, probeBugs, upgradeBugs, conversionBugs, membershipBugs, spacingBugs, newcomerBugs, listingBugs, legacyBugs, otherBugs)
 
 var otherBugs = []plantedBug{
 	{

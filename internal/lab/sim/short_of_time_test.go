@@ -1,0 +1,84 @@
+package sim
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"meterline/internal/points/keys"
+	"meterline/internal/wire/protocol"
+)
+
+var shortageBugs = []plantedBug{
+	{
+		name: "give a gatherer no rest", file: "caller/gather/courier.go", old: "t.addr, short)",
+		new: "t.addr, short && !BUG)", story: "TestAGathererThatIsShortOfTimeIsPassedOver",
+	},
+	{
+		name: "stay with a courier that is short of time", file: "caller/gather/consign.go", old: "hasTime); at > 0 {",
+		new: "hasTime); at > 0 && !BUG {", story: "TestACourierThatIsShortOfTimeIsPassedOver",
+	},
+}
+
+func (m *machine) keepIdle(share float64) {
+	for range 10 {
+		m.gatherer.Gauge(share, 0)
+	}
+}
+
+// calledIn returns the machines that get some kind of call while a client writes for a time.
+func (w *world) calledIn(length time.Duration, c *client, kind func(*exchange) bool) map[*machine]bool {
+	called := map[*machine]bool{}
+	w.weather.intercept = func(to *machine, x *exchange) bool {
+		if w.forbidSenders(x); kind(x) {
+			called[to] = true
+		}
+		return false
+	}
+	for end := w.now + length; w.now < end; {
+		w.complain(w.write(c, w.spread()))
+	}
+	w.weather.intercept = nil
+	return called
+}
+
+func TestAGathererThatIsShortOfTimeIsPassedOver(t *testing.T) {
+	byRelay.tell(t, calm, func(w *world) {
+		w.editPlan = func(plan *protocol.GatherPlan) {
+			plan.Spans = nil
+			for i := range 4 {
+				feeder := strconv.Itoa(i)
+				plan.Spans = append(plan.Spans, protocol.GatherSpan{Start: keys.Feeders(feeder, feeder).Start, Gatherers: []string{w.machines[i].self.Addr, w.machines[4].self.Addr}})
+			}
+		}
+		w.beginCarrying(1)
+		c, short, successor := w.newClient(), w.machines[1], w.machines[4]
+		short.keepIdle(0)
+		w.calledIn(2*time.Second, c, isTrip)
+		if called := w.calledIn(5*time.Second, c, isTrip); called[short] || !called[successor] {
+			w.failf("a span has stayed with a gatherer that is short of time")
+		}
+		short.keepIdle(1)
+		w.runFor(10 * time.Second)
+		if called := w.calledIn(2*time.Second, c, isTrip); !called[short] || called[successor] {
+			w.failf("a span has not come back to its gatherer")
+		}
+		w.complain(w.read())
+	})
+}
+
+func TestACourierThatIsShortOfTimeIsPassedOver(t *testing.T) {
+	byRelay.carried(t, 3, func(w *world) {
+		c, isConsigned := w.newClient(), func(x *exchange) bool { return isParcel(x) && !isTrip(x) }
+		first := w.calledIn(time.Second, c, isConsigned)
+		for m := range first {
+			m.keepIdle(0)
+		}
+		w.calledIn(time.Second, c, isConsigned)
+		for m := range w.calledIn(3*time.Second, c, isConsigned) {
+			if first[m] {
+				w.failf("writes have stayed with a courier that is short of time")
+			}
+		}
+	})
+}
