@@ -119,8 +119,10 @@ func (d *Dispatch) SendParcels() {
 		if c.call != nil {
 			continue
 		}
+		hadNoBetter := d.sender.standings.passesOver(d.Now, c.courier)
 		c.onFrame = func(short bool) {
 			if short {
+				d.couriersAreShort = d.couriersAreShort || hadNoBetter
 				d.sender.standings.shun(d.Now, c.courier, firstRest)
 			}
 		}

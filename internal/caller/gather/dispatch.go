@@ -38,6 +38,8 @@ type Dispatch struct {
 	timeout time.Duration
 	// throttled means that the write has been kept waiting, by the throttle or for a new cluster's ranges, and has not been let in.
 	throttled bool
+	// couriersAreShort means that one has said so which the write took for want of a better.
+	couriersAreShort bool
 	// parcels are those that have not ended.
 	parcels []*consignment
 	// retryAt is when the shares that were refused go to the courier again, in one parcel.

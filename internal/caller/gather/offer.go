@@ -219,6 +219,7 @@ func (o *offers) Close() {
 	if o.Passage != nil {
 		refused := slices.ContainsFunc(o.Shares, func(sh *Share) bool { return sh.Refusals > 0 })
 		o.Passage.TimedOut = o.Now >= o.Deadline
+		o.Passage.Slow = o.Passage.TimedOut && o.couriersAreShort // the repeats of writes that need a stopped range must not fill the cluster
 		hadTime := o.Now >= o.Passage.EnteredAt+carriedBeats*o.Pace
 		o.Passage.Failed = o.Passage.TimedOut && hadTime && (refused || len(o.Shares) > max(len(o.all)/fewLate, 1))
 	}

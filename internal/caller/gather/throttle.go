@@ -79,7 +79,7 @@ func (t *throttle) leave(now time.Duration, p Passage) {
 		}
 	}
 	switch t.out--; {
-	case p.TimedOut && !p.Failed: // that is no sign of room
+	case p.TimedOut && !p.Failed && !p.Slow: // that is no sign of room
 	case !p.Slow && !p.Failed && !p.Refused:
 		t.width++
 	case !p.Slow && !p.Failed:
