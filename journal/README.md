@@ -62,6 +62,7 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [Couriers](couriers.md) | Why gathering collapsed on 350 servers, and what bounds a gatherer's packets |
 | | [Level waves](level-waves.md) | Why most offers came twice, new meters at scale, and a gatherer's death |
 | | [The relay](relay.md) | Which rules let scattered writes go without tickets, and what does each part gain? |
+| | [Slow gatherers](slow-gatherers.md) | What keeps a few full or stalling nodes from failing every scattered batch? |
 | | [The relay on 120 servers](relay-on-120-servers.md) | Does a fleet's cold start drain, and where does its time go? |
 | | [Fences, as built](fences.md) | How do deletes hold back late adds with no need of the first range, and at what cost to it? |
 | | [Adds at the leader](adds-at-the-leader.md) | How is each scattered point compared with the store cheaply, and what if it cannot be? |

@@ -120,8 +120,8 @@ func (d *Dispatch) SendParcels() {
 			continue
 		}
 		hadNoBetter := d.sender.standings.passesOver(d.Now, c.courier)
-		c.onFrame = func(short bool) {
-			if short {
+		c.onFrame = func(s protocol.Shortage) {
+			if s.IsDire() {
 				d.couriersAreShort = d.couriersAreShort || hadNoBetter
 				d.sender.standings.shun(d.Now, c.courier, firstRest)
 			}

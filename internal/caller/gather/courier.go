@@ -190,7 +190,7 @@ func (t *trip) Step(now time.Duration) {
 			return
 		}
 		t.Deadline = now + WaveLife + flow.Memory
-		t.parcel.onFrame = func(short bool) { t.courier.standings.note(t.Now, t.addr, short) }
+		t.parcel.onFrame = func(s protocol.Shortage) { t.courier.standings.note(t.Now, t.addr, s) }
 		t.parcel.send(&t.Env, t.addr)
 	}
 	if t.parcel.listen(&t.Env, WaveLife, true) {

@@ -31,8 +31,8 @@ type parcel struct {
 	call   *route.Call
 	// heardAt is when it last had a frame.
 	heardAt time.Duration
-	// onFrame hears whether its node says that it is short of time.
-	onFrame func(short bool)
+	// onFrame hears what each says of its node, or zero.
+	onFrame func(protocol.Shortage)
 	// failed means that the answers from now on stand for the call's failure.
 	failed bool
 }
@@ -119,7 +119,8 @@ func (p *parcel) takeFrame(e *route.Env) error {
 	}
 	e.Router.Reached(e.Now, p.call.Addr, true)
 	p.heardAt = e.Now
-	p.onFrame(!reply.Short.IsZero())
+	shortage, _ := reply.Short.Get()
+	p.onFrame(shortage)
 	delayed := e.WasDelayed()
 	for i := range reply.Answers {
 		reply.Answers[i].Reply.Strained = reply.Answers[i].Reply.Strained || delayed

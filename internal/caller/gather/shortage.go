@@ -12,6 +12,8 @@ const (
 	GaugeEvery = 250 * time.Millisecond
 	// A node is short of time with under shortIdle of its cores idle, or if its timers are shortStall late on average. One pause is not enough for that.
 	shortIdle, shortStall = 0.1, GaugeEvery / 6
+	// With under busyIdle it could take on no other's span.
+	busyIdle = 0.2
 )
 
 // shortage is a node's judgement of whether it has the time to carry and gather. Any goroutine may use it.
@@ -43,6 +45,8 @@ func (s *shortage) get() protocol.Shortage {
 		return protocol.FullCores
 	case s.stall > shortStall:
 		return protocol.Stalls
+	case s.busy > 1-busyIdle:
+		return protocol.BusyCores
 	}
 	return 0
 }

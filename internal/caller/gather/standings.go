@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meterline/internal/base/flow"
+	"meterline/internal/wire/protocol"
 )
 
 // Nearly every write needs every gatherer, and a range on every node. So one node that lives but is short of time would hold up them all.
@@ -14,7 +15,7 @@ import (
 // See journal/slow-gatherers.md.
 
 const (
-	// A gatherer gets a rest when it has lagged for lagPatience, unless over one in fewLagging of them do.
+	// A gatherer gets a rest when it has lagged for lagPatience, unless over one in fewLagging of them do, or over half are busy.
 	lagPatience, fewLagging = flow.Memory / 2, 3
 	// A rest doubles each time that the gatherer lags again just after it.
 	firstRest, longestRest = 10 * time.Second, 80 * time.Second
@@ -34,6 +35,8 @@ type standings struct {
 type standing struct {
 	// lagsSince is when it began to say that it is short of time, or zero. It was last heard of at heardAt.
 	lagsSince, heardAt time.Duration
+	// busy means that it last said that it has no time to spare.
+	busy bool
 	// Its latest rest was so long, and ends at restedAt.
 	rest, restedAt time.Duration
 	shunnedUntil   time.Duration
@@ -58,14 +61,14 @@ func (s *standings) of(now time.Duration, addr string) *standing {
 }
 
 // note takes what a frame of a gatherer says.
-func (s *standings) note(now time.Duration, addr string, short bool) {
+func (s *standings) note(now time.Duration, addr string, shortage protocol.Shortage) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	own := s.of(now, addr)
-	switch {
+	switch own.busy = shortage != 0; {
 	case now < own.restedAt: // of a call from before its rest
 		return
-	case !short:
+	case !shortage.IsDire():
 		own.lagsSince = 0
 		return
 	case own.lagsSince == 0:
@@ -83,13 +86,15 @@ func (s *standings) note(now time.Duration, addr string, short bool) {
 
 // fewLag counts those that rest too. It needs mu.
 func (s *standings) fewLag(now time.Duration) bool {
-	lagging := 0
+	lagging, busy := 0, 0
 	for _, each := range s.byAddr {
 		if each.lagsSince != 0 || now < each.restedAt {
 			lagging++
+		} else if each.busy {
+			busy++
 		}
 	}
-	return lagging*fewLagging <= len(s.byAddr)
+	return lagging*fewLagging <= len(s.byAddr) && 2*(lagging+busy) <= len(s.byAddr)
 }
 
 // shun is a sender's, for a courier that is short of time, or a gatherer that does not reach some range or that a courier has ruled out.

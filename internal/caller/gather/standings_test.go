@@ -12,6 +12,8 @@ import (
 type watch struct {
 	standings
 	now time.Duration
+	// others is what those say that are not short of time.
+	others protocol.Shortage
 }
 
 // hear has the first few say for some time that they are short of it, and returns how many then rest.
@@ -20,7 +22,7 @@ func (w *watch) hear(short int, length time.Duration) (resting int) {
 		w.now, resting = w.now+protocol.MaxWavePace, 0
 		for i := range 9 {
 			if addr := strconv.Itoa(i); !w.passesOver(w.now, addr) {
-				w.note(w.now, addr, i < short)
+				w.note(w.now, addr, map[bool]protocol.Shortage{true: protocol.FullCores, false: w.others}[i < short])
 			} else {
 				resting++
 			}
@@ -34,6 +36,12 @@ func TestGatherersRestOnlyWhileFewAreShortOfTime(t *testing.T) {
 		if got := new(watch).hear(short, 3*time.Second); got != want {
 			t.Errorf("with %d of nine short of time, %d rest", short, got)
 		}
+	}
+}
+
+func TestNoGathererRestsWhileTheOthersAreBusy(t *testing.T) {
+	if w := (watch{others: protocol.BusyCores}); w.hear(1, 3*time.Second) > 0 {
+		t.Error("one rests")
 	}
 }
 
@@ -66,7 +74,7 @@ func TestANodeIsShortOfTimeOnlyIfThatLasts(t *testing.T) {
 		stall []time.Duration
 		want  protocol.Shortage
 	}{
-		"busy":         {[]float64{0.3, 0}, []time.Duration{20 * time.Millisecond}, 0},
+		"busy":         {[]float64{0.4, 0}, []time.Duration{20 * time.Millisecond}, protocol.BusyCores},
 		"full":         {[]float64{0.05, 0}, []time.Duration{0}, protocol.FullCores},
 		"paused once":  {[]float64{1}, append(make([]time.Duration, 39), time.Minute), 0},
 		"often paused": {[]float64{1}, []time.Duration{0, 200 * time.Millisecond, 0}, protocol.Stalls},

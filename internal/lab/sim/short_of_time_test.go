@@ -11,8 +11,8 @@ import (
 
 var shortageBugs = []plantedBug{
 	{
-		name: "give a gatherer no rest", file: "caller/gather/courier.go", old: "t.addr, short)",
-		new: "t.addr, short && !BUG)", story: "TestAGathererThatIsShortOfTimeIsPassedOver",
+		name: "give a gatherer no rest", file: "caller/gather/courier.go", old: "t.courier.standings.note(t.Now, t.addr, s)",
+		new: "if !BUG {\nt.courier.standings.note(t.Now, t.addr, s)\n}", story: "TestAGathererThatIsShortOfTimeIsPassedOver",
 	},
 	{
 		name: "stay with a courier that is short of time", file: "caller/gather/consign.go", old: "hasTime); at > 0 {",

@@ -26,20 +26,25 @@ type ParcelItem struct {
 // ParcelReply is one frame. The frames answer each item once, in any order.
 type ParcelReply struct {
 	Answers []ParcelAnswer
-	// Short is set while the node is short of time, and so had better neither carry nor gather.
+	// Short is set unless the node has time to spare.
 	Short format.Field[format.V7, Shortage]
 }
 
-// Shortage says why.
+// Shortage says how a node lacks time.
 type Shortage uint8
 
 // The shortages.
 const (
+	// BusyCores: it keeps up, but has no room for more.
+	BusyCores Shortage = iota + 1
 	// FullCores: hardly any of their time is idle.
-	FullCores Shortage = iota + 1
+	FullCores
 	// Stalls: the process is often held up, as by its host.
 	Stalls
 )
+
+// IsDire reports whether the node had better neither carry nor gather.
+func (s Shortage) IsDire() bool { return s > BusyCores }
 
 // ParcelAnswer is for the item at a position.
 type ParcelAnswer struct {
