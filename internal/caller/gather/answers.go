@@ -14,8 +14,8 @@ import (
 type answers struct {
 	route.Env
 	clock func() time.Duration
-	// shortage is nil unless the parcel's sender speaks version 7.
-	shortage *shortage
+	// node is nil unless the parcel's sender speaks version 7.
+	node *Gatherer
 	send     func(frame *protocol.ParcelReply, last bool)
 
 	mu sync.Mutex
@@ -35,7 +35,7 @@ func (g *Gatherer) Open(parcel *protocol.Parcel, take func(*protocol.ParcelItem,
 	}
 	a := &answers{Env: route.Env{Router: g.router}, clock: g.clock, send: send, Departure: Departure{LeaveAt: route.Forever}, awaited: len(parcel.Items), quiet: frameGap(paceOf(&parcel.Items[0].Request))}
 	if !parcel.Items[0].Request.Era.IsZero() {
-		a.shortage = &g.shortage
+		a.node = g
 	}
 	cameAt := g.clock()
 	for i := range parcel.Items {
@@ -87,8 +87,8 @@ func (a *answers) add(answer protocol.ParcelAnswer, wait time.Duration) {
 
 // flush needs mu, which keeps the frames in order.
 func (a *answers) flush() {
-	if why := a.shortage.get(); why != 0 {
-		_ = a.unsent.Short.Set(atVersion7, why)
+	if a.node != nil {
+		a.node.tellShortage(&a.unsent)
 	}
 	a.send(&a.unsent, a.awaited == 0)
 	a.unsent, a.LeaveAt, a.spoken, a.Closed = protocol.ParcelReply{}, a.clock()+a.quiet, true, a.awaited == 0

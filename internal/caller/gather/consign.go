@@ -121,8 +121,8 @@ func (d *Dispatch) SendParcels() {
 		}
 		hadNoBetter := d.sender.standings.passesOver(d.Now, c.courier)
 		c.onFrame = func(s protocol.Shortage) {
+			d.couriersAreShort = d.couriersAreShort || s == protocol.AllShort || s.IsDire() && hadNoBetter
 			if s.IsDire() {
-				d.couriersAreShort = d.couriersAreShort || hadNoBetter
 				d.sender.standings.shun(d.Now, c.courier, firstRest)
 			}
 		}

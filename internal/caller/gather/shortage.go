@@ -33,11 +33,19 @@ func (g *Gatherer) Gauge(idle float64, late time.Duration) {
 	s.stall += (min(max(late, 0), GaugeEvery) - s.stall) / 8
 }
 
-// get returns zero if the node has time, or s is nil.
-func (s *shortage) get() protocol.Shortage {
-	if s == nil {
-		return 0
+// tellShortage keeps senders from trying other couriers in an overload, which would only add their first calls to it.
+func (g *Gatherer) tellShortage(frame *protocol.ParcelReply) {
+	own := g.shortage.get()
+	if own.IsDire() && !g.standings.haveRoom(g.clock()) {
+		own = protocol.AllShort
 	}
+	if own != 0 {
+		_ = frame.Short.Set(atVersion7, own)
+	}
+}
+
+// get returns zero if the node has time.
+func (s *shortage) get() protocol.Shortage {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {

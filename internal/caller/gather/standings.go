@@ -42,15 +42,20 @@ type standing struct {
 	shunnedUntil   time.Duration
 }
 
-// of needs mu.
-func (s *standings) of(now time.Duration, addr string) *standing {
-	if s.byAddr == nil {
-		s.byAddr = map[string]*standing{}
-	} else if now >= s.sweptAt+flow.Memory {
+// sweep needs mu.
+func (s *standings) sweep(now time.Duration) {
+	if now >= s.sweptAt+flow.Memory {
 		maps.DeleteFunc(s.byAddr, func(_ string, old *standing) bool {
 			return now > max(old.heardAt+standingLife, old.restedAt+old.rest, old.shunnedUntil)
 		})
 		s.sweptAt = now
+	}
+}
+
+// of needs mu.
+func (s *standings) of(now time.Duration, addr string) *standing {
+	if s.sweep(now); s.byAddr == nil {
+		s.byAddr = map[string]*standing{}
 	}
 	if s.byAddr[addr] == nil {
 		s.byAddr[addr] = new(standing)
@@ -82,6 +87,14 @@ func (s *standings) note(now time.Duration, addr string, shortage protocol.Short
 		own.rest = firstRest
 	}
 	own.restedAt, own.lagsSince = now+own.rest, 0
+}
+
+// haveRoom reports whether most of the gatherers have time to spare, or none has lately been called.
+func (s *standings) haveRoom(now time.Duration) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.sweep(now)
+	return s.fewLag(now)
 }
 
 // fewLag counts those that rest too. It needs mu.

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"maps"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -18,7 +20,13 @@ var shortageBugs = []plantedBug{
 		name: "stay with a courier that is short of time", file: "caller/gather/consign.go", old: "hasTime); at > 0 {",
 		new: "hasTime); at > 0 && !BUG {", story: "TestACourierThatIsShortOfTimeIsPassedOver",
 	},
+	{
+		name: "pass over nodes in an overload", file: "caller/gather/standings.go", old: "return lagging*fewLagging",
+		new: "return BUG || lagging*fewLagging", story: "TestNoNodeIsPassedOverWhileAllAreShortOfTime",
+	},
 }
+
+func isConsigned(x *exchange) bool { return isParcel(x) && !isTrip(x) }
 
 func (m *machine) keepIdle(share float64) {
 	for range 10 {
@@ -42,15 +50,20 @@ func (w *world) calledIn(length time.Duration, c *client, kind func(*exchange) b
 	return called
 }
 
+// cutPlansInFour gives each of the first machines a span, and makes the fifth their successor.
+func (w *world) cutPlansInFour() {
+	w.editPlan = func(plan *protocol.GatherPlan) {
+		plan.Spans = nil
+		for i := range 4 {
+			feeder := strconv.Itoa(i)
+			plan.Spans = append(plan.Spans, protocol.GatherSpan{Start: keys.Feeders(feeder, feeder).Start, Gatherers: []string{w.machines[i].self.Addr, w.machines[4].self.Addr}})
+		}
+	}
+}
+
 func TestAGathererThatIsShortOfTimeIsPassedOver(t *testing.T) {
 	byRelay.tell(t, calm, func(w *world) {
-		w.editPlan = func(plan *protocol.GatherPlan) {
-			plan.Spans = nil
-			for i := range 4 {
-				feeder := strconv.Itoa(i)
-				plan.Spans = append(plan.Spans, protocol.GatherSpan{Start: keys.Feeders(feeder, feeder).Start, Gatherers: []string{w.machines[i].self.Addr, w.machines[4].self.Addr}})
-			}
-		}
+		w.cutPlansInFour()
 		w.beginCarrying(1)
 		c, short, successor := w.newClient(), w.machines[1], w.machines[4]
 		short.keepIdle(0)
@@ -68,17 +81,35 @@ func TestAGathererThatIsShortOfTimeIsPassedOver(t *testing.T) {
 }
 
 func TestACourierThatIsShortOfTimeIsPassedOver(t *testing.T) {
-	byRelay.carried(t, 3, func(w *world) {
-		c, isConsigned := w.newClient(), func(x *exchange) bool { return isParcel(x) && !isTrip(x) }
+	byRelay.tell(t, calm, func(w *world) {
+		w.cutPlansInFour()
+		w.beginCarrying(3)
+		c := w.newClient()
 		first := w.calledIn(time.Second, c, isConsigned)
-		for m := range first {
+		short := w.machines[slices.IndexFunc(w.machines, func(m *machine) bool { return first[m] })]
+		short.keepIdle(0)
+		w.calledIn(time.Second, c, isConsigned)
+		if w.calledIn(3*time.Second, c, isConsigned)[short] {
+			w.failf("writes have stayed with a courier that is short of time")
+		}
+	})
+}
+
+func TestNoNodeIsPassedOverWhileAllAreShortOfTime(t *testing.T) {
+	byRelay.tell(t, calm, func(w *world) {
+		w.cutPlansInFour()
+		w.beginCarrying(3)
+		c := w.newClient()
+		for _, m := range w.machines[:4] {
+			m.keepIdle(0.15)
+		}
+		before := w.calledIn(2*time.Second, c, isParcel)
+		couriers := w.calledIn(time.Second, c, isConsigned)
+		for _, m := range w.machines[:4] {
 			m.keepIdle(0)
 		}
-		w.calledIn(time.Second, c, isConsigned)
-		for m := range w.calledIn(3*time.Second, c, isConsigned) {
-			if first[m] {
-				w.failf("writes have stayed with a courier that is short of time")
-			}
+		if !maps.Equal(before, w.calledIn(3*time.Second, c, isParcel)) || !maps.Equal(couriers, w.calledIn(3*time.Second, c, isConsigned)) {
+			w.failf("writes have turned to other nodes")
 		}
 	})
 }

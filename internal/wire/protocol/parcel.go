@@ -37,14 +37,16 @@ type Shortage uint8
 const (
 	// BusyCores: it keeps up, but has no room for more.
 	BusyCores Shortage = iota + 1
+	// AllShort: it is a courier with one of those below, but many of its gatherers lack time too.
+	AllShort
 	// FullCores: hardly any of their time is idle.
 	FullCores
 	// Stalls: the process is often held up, as by its host.
 	Stalls
 )
 
-// IsDire reports whether the node had better neither carry nor gather.
-func (s Shortage) IsDire() bool { return s > BusyCores }
+// IsDire reports whether another node had better carry or gather in its place.
+func (s Shortage) IsDire() bool { return s > AllShort }
 
 // ParcelAnswer is for the item at a position.
 type ParcelAnswer struct {
