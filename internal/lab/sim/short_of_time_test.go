@@ -103,7 +103,7 @@ func TestNoNodeIsPassedOverWhileAllAreShortOfTime(t *testing.T) {
 		for _, m := range w.machines[:4] {
 			m.keepIdle(0.15)
 		}
-		before := w.calledIn(2*time.Second, c, isParcel)
+		before := w.calledIn(6*time.Second, c, isParcel) // couriers forget what they heard earlier
 		couriers := w.calledIn(time.Second, c, isConsigned)
 		for _, m := range w.machines[:4] {
 			m.keepIdle(0)
