@@ -61,8 +61,8 @@ var senderBugs = []plantedBug{
 		new: "} else if BUG || !s.router.AvoidsGatherer(", story: "TestCouriersThatHaveFallenSilentDelayNoLaterWrite",
 	},
 	{
-		name: "begin every relayed write in an overload", file: "caller/gather/offer.go", old: "o.Passage.Failed = o.Now",
-		new: "o.Passage.Failed = !BUG && o.Now", story: "TestAClientBeginsFewCarriedWritesWhileTheyRunOutOfTime",
+		name: "begin every relayed write in an overload", file: "caller/gather/offer.go", old: "o.Passage.Failed = o.Passage",
+		new: "o.Passage.Failed = !BUG && o.Passage", story: "TestAClientBeginsFewCarriedWritesWhileTheyRunOutOfTime",
 	},
 }
 
