@@ -16,7 +16,7 @@ type answers struct {
 	clock func() time.Duration
 	// node is nil unless the parcel's sender speaks version 7.
 	node *Gatherer
-	send     func(frame *protocol.ParcelReply, last bool)
+	send func(frame *protocol.ParcelReply, last bool)
 
 	mu sync.Mutex
 	Departure
