@@ -73,6 +73,9 @@ func (s *scatter) awaitsRanges(plan *protocol.GatherPlan, maySend bool) bool {
 	if s.held || waits && s.Now >= s.judgedAt+flow.Memory { // a sample that is let by is answered sooner
 		s.sender.patience.note(s.Now, plan.Ranges, youth.Presplitting)
 	}
+	if s.held {
+		s.sender.throttle.expectBacklog(s.Now)
+	}
 	// With no patience left, any answer will do. But if none comes, a large cluster's writes would only keep its few ranges from recovering.
 	asks := waits || isSample && large && s.scope == presplit.OfFleet && youth.Nodes > 0
 	if asks {
