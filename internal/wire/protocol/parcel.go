@@ -1,5 +1,7 @@
 package protocol
 
+import "meterline/internal/base/format"
+
 //go:generate go tool msgp -io=false -tests=false
 //msgp:tuple Parcel ParcelItem ParcelReply ParcelAnswer
 //msgp:limit arrays:4096
@@ -22,7 +24,29 @@ type ParcelItem struct {
 }
 
 // ParcelReply is one frame. The frames answer each item once, in any order.
-type ParcelReply struct{ Answers []ParcelAnswer }
+type ParcelReply struct {
+	Answers []ParcelAnswer
+	// Short is set unless the node has time to spare.
+	Short format.Field[format.V7, Shortage]
+}
+
+// Shortage says how a node lacks time.
+type Shortage uint8
+
+// The shortages.
+const (
+	// BusyCores: it keeps up, but has no room for more.
+	BusyCores Shortage = iota + 1
+	// AllShort: it is a courier with one of those below, but many of its gatherers lack time too.
+	AllShort
+	// FullCores: hardly any of their time is idle.
+	FullCores
+	// Stalls: the process is often held up, as by its host.
+	Stalls
+)
+
+// IsDire reports whether another node had better carry or gather in its place.
+func (s Shortage) IsDire() bool { return s > AllShort }
 
 // ParcelAnswer is for the item at a position.
 type ParcelAnswer struct {
