@@ -54,3 +54,7 @@ Ten servers had passed the same record with no violation.
 
 **It was not reached: 12 of 28,000 batches were saved.** The load began 14 s after the cluster was founded. Presplitting began 3 s later, but the first ranges' five nodes were then full of others' connections and calls, and lost their leaders.
 They were 1% idle: 5% computing, 57% sending and 38% withheld. The other servers were 39% idle. The first run's plan had won that race.
+
+## A third
+
+**The questions.** Waiting writes now take turns to sample, nodes poll the settings with a quarter of the scans, and a load by district presplits the directory. Only the simulator has run those. Is the cold start now saved, and does every loader finish? The drivers have four cores.
