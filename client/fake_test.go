@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"meterline/client"
+	"meterline/internal/base/flow"
 	"meterline/internal/base/format"
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/route/routetest"
@@ -27,6 +28,8 @@ type fake struct {
 	addrs   []string
 	servers []*transport.Server
 	handler atomic.Pointer[handler]
+	// busy is how many of the next scans find no room.
+	busy atomic.Int64
 
 	newClient func(client.Config) (*client.Client, error)
 }
@@ -76,6 +79,7 @@ func newFakeOn(t testing.TB, listeners []net.Listener, security transport.Securi
 	for node, listener := range listeners {
 		server := transport.NewServer(transport.ServerConfig{
 			Security: security,
+			Intake:   f,
 			Calls: func(ctx context.Context, method uint8, request []byte, reply *transport.Reply) error {
 				time.Sleep(delay)
 				frames, err := (*f.handler.Load())(call{ctx, node, method, request})
@@ -103,6 +107,17 @@ func newFakeOn(t testing.TB, listeners []net.Listener, security transport.Securi
 	})
 	return f
 }
+
+// Admit implements transport.Intake.
+func (f *fake) Admit(method uint8, _ flow.Class, _ time.Duration) (take bool, retryAfter time.Duration) {
+	if method == protocol.MethodScan && f.busy.Load() > 0 && f.busy.Add(-1) >= 0 {
+		retryAfter = time.Minute
+	}
+	return false, retryAfter
+}
+
+// Take implements transport.Intake.
+func (f *fake) Take([]*transport.Reply) {}
 
 // errStall makes a node fall silent until its caller hangs up.
 var errStall = errors.New("stalled")

@@ -195,7 +195,7 @@ func verdict(c closeness, there, home Sides, mayFall bool) Verdict {
 	hasStep := home.both() && home.isUnbroken(to-from)
 	namesakes := there.contradict(home, mayFall)
 	switch {
-	case there.Unseen:
+	case there.Unseen || home.Unseen && c > distant:
 		return Contested
 	case !there.both() && c == apart:
 		return Unplaced
@@ -205,8 +205,6 @@ func verdict(c closeness, there, home Sides, mayFall bool) Verdict {
 		return Inherited
 	case c == apart:
 		return Unfit
-	case home.Unseen:
-		return Contested
 	case there.isTwin(home):
 		return Twin
 	case !hasStep && c == printed:

@@ -37,6 +37,9 @@ func (a *Answer) Next() bool {
 		}
 	}
 	if a.given += int64(rows); !more {
+		if a.given == 0 {
+			a.source.doubtEmptiness()
+		}
 		a.Close()
 	}
 	return more

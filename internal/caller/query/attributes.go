@@ -23,7 +23,7 @@ type attributeReader struct {
 func (r *run) readAttributes(names []string, partial bool) (a *attributeReader, err error) {
 	a = &attributeReader{Store: attributes.Store{Reader: r, Whole: !partial}}
 	if a.gate, err = r.openGate(attributes.Space, partial); a.facts.Unread && a.facts.Denial == nil {
-		return nil, fmt.Errorf("%w: the declarations cannot be read, and attributes go by those; see `meterline status`", route.ErrUnavailable)
+		return nil, errUndeclared
 	} else if err != nil {
 		return nil, err
 	}

@@ -129,6 +129,7 @@ func (s *exchangeSearch) seek(meters []string) error {
 	if s.run.facts.Unread || s.isFull() {
 		return nil
 	}
+	defer s.run.heedsOwnGaps()()
 	store, of := exchange.Store{Reader: s.run, Moved: s.run.facts.ExchangesMoved}, exchange.Selection{Meters: meters, Channels: s.increase.Channels}
 	times := s.increase.Far.Times(spec)
 	of.From, of.To = times.From, times.To
@@ -166,12 +167,11 @@ func (s *exchangeSearch) seekOld(meters []keys.Series) error {
 		}
 	}
 	gaps, err := s.readOld(joined)
-	if s.increase.Partial {
-		s.leaveOut(gaps)
-	} else if err == nil && len(gaps) > 0 {
+	if err == nil && len(gaps) > 0 && !s.increase.Partial {
 		err = exchange.Unread(gaps[0])
 	}
 	if err == nil {
+		defer s.run.heedsOwnGaps()()
 		gaps, err = s.readOld(others)
 		s.increase.Digest.Unsure = s.increase.Digest.Unsure || len(gaps) > 0
 	}
@@ -272,6 +272,7 @@ func (s *exchangeSearch) place(all []digest.Exchange, meters []*exchange.Meter, 
 	for _, name := range travellers {
 		spec.Unsure = spec.Unsure || !spec.Absences && s.lost.Overlaps(keys.Directory(name.Meter))
 	}
+	defer s.run.heedsOwnGaps()() // a step is marked if its verdict needs readings that are unseen
 	store := exchange.Store{Reader: s.run, Declared: s.run.facts.Channels}
 	var disputed map[exchange.Place]bool
 	if err == nil && s.mergesSeveral() && !spec.HasUniqueIDs() {

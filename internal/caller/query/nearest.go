@@ -166,6 +166,7 @@ func (s *outageSearch) withoutFullMargins(leads []lead) []lead {
 
 // ruleOutBeyond spares most series a read of each stretch beyond the margin. One listing shows that they have no point there, unless it has a gap.
 func (s *outageSearch) ruleOutBeyond(d *side, series []keys.Series) error {
+	defer s.run.heedsOwnGaps()() // those series are sought after all
 	var beyond stretch
 	for _, times := range d.stretches[1:] {
 		beyond = beyond.hull(times)

@@ -381,13 +381,11 @@ func (s *outageSearch) directoryOf(series []keys.Series) (map[string][]string, e
 	return feeders, err
 }
 
-// endRead has a partial answer name the keys that were down. Any other fails for them.
+// endRead fails for the keys that were down, unless the answer is partial and so will name them.
 func (s *outageSearch) endRead(rows *Reader) error {
 	err := rows.End()
 	if s.increase.Partial {
-		var gaps []scan.Gap
-		gaps, err = rows.Outcome()
-		s.leaveOut(gaps)
+		_, err = rows.Outcome()
 	}
 	return err
 }
@@ -397,16 +395,8 @@ func (s *outageSearch) lackRows(gap scan.Gap) error {
 	if !s.increase.Partial {
 		return gap.AsError()
 	}
-	if gap.Lost { // endRead has named any other
+	if gap.Lost { // the answer names any other by itself
 		s.increase.Doubted = scan.AddGap(slices.Clip(s.increase.Doubted), gap, true)
 	}
 	return nil
-}
-
-func (s *outageSearch) leaveOut(gaps []scan.Gap) {
-	for _, gap := range gaps {
-		if !gap.Lost {
-			s.increase.Far.Gaps = scan.AddGap(s.increase.Far.Gaps, gap, true)
-		}
-	}
 }

@@ -55,7 +55,7 @@ func (s *source) searchWatched(request *read.Request) error {
 		s.passes = p
 	}
 	defer func() { r.deletions.Opened = p.noteSummed }()
-	if err := s.search(request); err != nil || !restsOnOthers {
+	if err := s.searchHeedingGaps(request); err != nil || !restsOnOthers {
 		return err
 	}
 	if _, outside := keys.Spans(request.Spans).Disjoint().Divide(spansOfMarks(r.deletions.Marks())); !r.deletions.Heard() || len(outside) == 0 || p.areSpared(s) {
@@ -64,7 +64,7 @@ func (s *source) searchWatched(request *read.Request) error {
 	// Readings may have left another feeder before that had its mark.
 	*request = unsearched
 	request.Digest, p.known = &spec, map[string]bool{}
-	return s.search(request)
+	return s.searchHeedingGaps(request)
 }
 
 // areSpared reports whether the deletions that were news to a search took nothing of the meters that it looked up.

@@ -85,10 +85,13 @@ func (p *Pull) askForRecords(marks []changes.Mark) (after []changes.Mark, writte
 func (p *Pull) findBesideExchanges() error {
 	x := p.exchanges
 	x.asked = true
-	facts, _ := p.run.host.Declarations(p.run.ctx)
 	written, removed, err := p.askForExchanges()
 	first := !slices.ContainsFunc(p.ahead, func(m changes.Mark) bool { return !m.Unread })
 	if err != nil || first {
+		return err
+	}
+	facts, err := p.run.requireDeclarations()
+	if err != nil {
 		return err
 	}
 	feeders := spansOfMarks(p.ahead)

@@ -32,6 +32,8 @@ type run struct {
 	// open are the reads that are under way, and ended is what all others took.
 	open  []*Reader
 	ended route.Trace
+	// unread are the keys that those could not reach, and that the answer has yet to heed.
+	unread []scan.Gap
 	// whole, if set, is the request of the answer by attributes that this one goes into. All of those share its declarations, its present and their outages.
 	whole *read.Request
 	// facts are the declarations that a total goes by.
@@ -202,6 +204,7 @@ func (r *Reader) Close() {
 	r.Query.Close(nil)
 	r.driver.End()
 	r.run.ended.Add(r.Trace())
+	r.run.noteUnread(r.Gaps())
 	r.driver, r.run.open = nil, slices.DeleteFunc(r.run.open, func(open *Reader) bool { return open == r })
 }
 

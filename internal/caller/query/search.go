@@ -16,6 +16,7 @@ type lookUp struct {
 }
 
 func (l *lookUp) feedersOfMeters(meters []string) (map[string][]string, error) {
+	defer l.run.heedsOwnGaps()() // as an error
 	directory := settle.LookUp{Reader: l.run}
 	feeders, err := directory.FeedersOfMeters(meters)
 	l.run.passes.lookUp(meters, feeders)

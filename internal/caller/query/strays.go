@@ -84,7 +84,7 @@ func (s *straySearch) lookIntoAll(rows *Reader) error {
 			batch = batch[:0]
 		}
 	}
-	_, err := rows.Outcome() // the total meets the same gaps
+	_, err := rows.Outcome()
 	return err
 }
 
@@ -169,6 +169,10 @@ func (s *straySearch) judge(some []candidate) error {
 	times, gaps, err := s.probe(probes)
 	for _, c := range some {
 		own, interval := times[c.lane], uint64(spec.DeclarationOf(c.lane.Key()).Interval)
+		if gapOver(gaps, c.lane) != nil {
+			s.add(digest.Stray{Series: c.lane.Key(), Time: c.time})
+			continue
+		}
 		if i, stored := slices.BinarySearch(own, c.time); !stored || !cadence.StandsAlone(own, i, cadence.HoldFor(interval)) {
 			continue
 		}
@@ -199,6 +203,7 @@ func (s *straySearch) probe(probes keys.Spans) (times map[keys.Series][]int64, g
 	if len(probes) == 0 {
 		return nil, nil, nil
 	}
+	defer s.run.heedsOwnGaps()()
 	var mask digest.Mask
 	times = map[keys.Series][]int64{}
 	rows := s.run.readWhatIsLeft(settle.Probing(read.Request{From: s.around.from, To: s.around.to}, probes))
