@@ -8,17 +8,15 @@ import (
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/scan"
-	"meterline/internal/caller/settle"
 	"meterline/internal/points/cadence"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
-	points "meterline/internal/points/run"
 	"meterline/internal/points/timeline"
 )
 
-// A stray is a load's reading that stands alone on its feeder, while another feeder that the total does not merge with it holds over its time.
-// That feeder cannot tell it from a missed reading without looking up nearly every meter. But few readings stand alone, so the stray's own feeder looks.
-// With no declared interval it need not: such a reading is estimated anyway.
+// A stray is a load's reading that stands alone on its feeder, while feeders that the total does not merge with it hold over its time.
+// Those cannot tell it from a missed reading without looking up nearly every meter. But few readings stand alone, so the stray's own feeder looks.
+// With no declared interval it does so only for unique ids.
 
 // straysPerLook are looked into at a time.
 const straysPerLook = 2048
@@ -27,7 +25,7 @@ const straysPerLook = 2048
 type straySearch struct {
 	lookUp
 	total *read.Request
-	// lone is the digest that asks for the readings which stand alone, and could hold in the window. It needs the times of around.
+	// lone is the digest that asks for the readings which may stand alone, and could hold in the window. It reads the times of around.
 	lone   digest.Spec
 	around stretch
 	found  digest.Strays
@@ -46,12 +44,15 @@ func (r *run) searchLoads(total *read.Request) error {
 	for _, rule := range spec.Rules {
 		interval = max(interval, rule.Interval)
 	}
+	if spec.HasUniqueIDs() {
+		interval = cadence.LongestInterval
+	}
 	if interval == 0 || spec.Lapses.IsZero() || !spec.JoinsFeeders() || total.From >= total.To || mergesAllFeeders(cmp.Or(r.whole, total)) {
 		return r.findFar(total)
 	}
-	s, limit := straySearch{lookUp: lookUp{run: r}, total: total}, cadence.HoldFor(interval)
-	window := digest.Window{From: timeline.Before(total.From, interval), To: total.To}
-	s.lone, s.around = digest.Spec{Kind: digest.Lone, Window: window, Rules: spec.Rules}, stretch{timeline.Before(window.From, limit), timeline.After(window.To, limit)}
+	s := straySearch{lookUp: lookUp{run: r}, total: total, lone: digest.Spec{Kind: digest.Lone, Window: spec.Window, IDs: spec.IDs, Rules: spec.Rules}}
+	_, s.around.to = spec.Margins()
+	s.around.from = timeline.Before(total.From, cadence.HoldFor(interval)+1)
 	// It runs beside the other search.
 	rows := r.read(read.Request{Meters: total.Meters, Spans: total.Spans, Channels: total.Channels, From: s.around.from, To: s.around.to, Partial: total.Partial, Digest: &s.lone})
 	defer rows.Close()
@@ -155,69 +156,51 @@ func (s *straySearch) othersOf(batch []keys.Series) (map[keys.Series][]string, e
 	return others, err
 }
 
-// judge reads the times around some candidates on all those feeders.
+// judge adds those of some candidates that are strays. It takes any for one whose id's readings cannot all be seen.
 func (s *straySearch) judge(some []candidate) error {
 	spec := s.total.Digest
-	var probes keys.Spans
-	for _, c := range some {
-		limit := cadence.HoldFor(uint64(spec.DeclarationOf(c.lane.Key()).Interval))
-		for _, feeder := range append([]string{c.lane.Feeder}, c.others...) {
-			key := c.on(feeder).Key()
-			probes = append(probes, keys.Span{Start: keys.Key{Series: key, Time: timeline.Before(c.time, limit)}, End: keys.Key{Series: key, Time: timeline.After(c.time, limit+1)}})
-		}
+	near, err := s.readNear(some)
+	if err != nil {
+		return err
 	}
-	times, gaps, err := s.probe(probes)
 	for _, c := range some {
-		own, interval := times[c.lane], uint64(spec.DeclarationOf(c.lane.Key()).Interval)
-		if gapOver(gaps, c.lane) != nil {
-			s.add(digest.Stray{Series: c.lane.Key(), Time: c.time})
+		interval, stray := spec.DeclarationOf(c.lane.Key()).Interval, digest.Stray{Series: c.lane.Key(), Time: c.time}
+		own, seen := near.around(c.lane, c.time)
+		if i, stored := slices.BinarySearch(own, c.time); seen && (!stored || !interval.StandsAlone(own, i)) {
 			continue
 		}
-		if i, stored := slices.BinarySearch(own, c.time); !stored || !cadence.StandsAlone(own, i, cadence.HoldFor(interval)) {
-			continue
+		strays, all := !seen || c.others == nil, []int64(nil)
+		for _, feeder := range c.others {
+			times, seen := near.around(c.on(feeder), c.time)
+			holder, holds := holderOf(times, c.time, interval, spec.HasUniqueIDs())
+			// A holder that stands alone may be a stray too, and then one of the two must count.
+			stray.Sure = stray.Sure || seen && holds && spec.HasUniqueIDs() && !interval.StandsAlone(times, holder)
+			strays, all = strays || holds || !seen, append(all, times...)
 		}
-		held := slices.ContainsFunc(c.others, func(feeder string) bool { return holdsOver(times[c.on(feeder)], c.time, interval, spec.HasUniqueIDs()) })
-		if held || c.others == nil || slices.ContainsFunc(c.others, func(feeder string) bool { return gapOver(gaps, c.on(feeder)) != nil }) {
-			s.add(digest.Stray{Series: c.lane.Key(), Time: c.time, Sure: held && spec.HasUniqueIDs()})
+		// A total that merges the others holds from one of them to the next.
+		slices.Sort(all)
+		if _, holds := holderOf(slices.Compact(all), c.time, interval, true); strays || holds && spec.HasUniqueIDs() {
+			s.add(stray)
 		}
 	}
-	return err
+	return nil
 }
 
 func (c *candidate) on(feeder string) keys.Series {
 	return keys.Series{Feeder: feeder, Meter: c.lane.Meter, Channel: c.lane.Channel}
 }
 
-// holdsOver reports whether a reading holds over a time until the next. An id that may be a namesake's must also have missed one then.
-func holdsOver(times []int64, at int64, interval uint64, unique bool) bool {
+// holderOf returns the reading that holds over a time until the next, if one does. An id that may be a namesake's must also have missed one then.
+func holderOf(times []int64, at int64, interval cadence.Interval, unique bool) (i int, holds bool) {
 	next, _ := slices.BinarySearch(times, at+1)
 	if next == 0 || next == len(times) {
-		return false
+		return 0, false
 	}
-	gap := uint64(times[next] - times[next-1])
-	return gap <= cadence.HoldFor(interval) && (unique || times[next-1] < at && gap > interval*3/2)
-}
-
-// probe returns the times of the readings in some spans.
-func (s *straySearch) probe(probes keys.Spans) (times map[keys.Series][]int64, gaps []scan.Gap, err error) {
-	if len(probes) == 0 {
-		return nil, nil, nil
+	gap, limit := uint64(times[next]-times[next-1]), cadence.HoldFor(uint64(interval))
+	if interval == 0 {
+		limit = cadence.SpacingOf(times, next-1).Usual
 	}
-	defer s.run.heedsOwnGaps()()
-	var mask digest.Mask
-	times = map[keys.Series][]int64{}
-	rows := s.run.readWhatIsLeft(settle.Probing(read.Request{From: s.around.from, To: s.around.to}, probes))
-	for rows.Next() {
-		d := rows.Digested()
-		mask.Begin(s.total.Digest, []byte(d.Key()))
-		for _, row := range d.Rows {
-			if points.Finite(mask.Values([]float64{row.First})[0]) {
-				times[d.Series] = append(times[d.Series], row.Start)
-			}
-		}
-	}
-	gaps, err = rows.Outcome()
-	return times, gaps, err
+	return next - 1, gap <= limit && (unique || times[next-1] < at && gap > uint64(interval)*3/2)
 }
 
 // add leaves every figure estimated once they are too many.

@@ -1,5 +1,7 @@
 package cadence
 
+import "math"
+
 // Interval is the nanoseconds between a series' readings, as declared. Zero leaves it to the gaps near each.
 type Interval uint64
 
@@ -27,7 +29,37 @@ func (d Interval) SilenceAfter(times []int64, i int) bool {
 	return !d.Hold(times, i).Followed
 }
 
-// StandsAlone reports whether reading i has no other within a limit.
-func StandsAlone(times []int64, i int, limit uint64) bool {
-	return (i+1 == len(times) || uint64(times[i+1]-times[i]) > limit) && (i == 0 || uint64(times[i]-times[i-1]) > limit)
+// beatGaps like gaps show a beat where none is declared.
+const beatGaps = 4
+
+// MissesNone reports whether a gap is too short for a reading to have been missed in it.
+func (d Interval) MissesNone(gap uint64) bool { return gap <= min(uint64(d), LongestInterval)/10*19 }
+
+// StandsAlone reports whether reading i has a reading missing on each side, as one has whose meter was only here for that one.
+// More of the series' times can only turn that to no.
+func (d Interval) StandsAlone(times []int64, i int) bool {
+	before, after := gapAfter(times, i-1), gapAfter(times, i)
+	if d != 0 {
+		return min(before, after) > min(uint64(d), LongestInterval)*3/2 && !d.MissesNone(max(before, after))
+	}
+	return !isBeat(before, times, i) && !isBeat(after, times, i)
+}
+
+// gapAfter is endless beyond the times.
+func gapAfter(times []int64, i int) uint64 {
+	if i < 0 || i+1 >= len(times) {
+		return math.MaxUint64
+	}
+	return uint64(times[i+1] - times[i])
+}
+
+// isBeat reports whether enough of the gaps near reading i are like one, or like two of it.
+func isBeat(gap uint64, times []int64, i int) bool {
+	like := 0
+	for k := max(i-Reach, 0); gap <= Horizon && like < beatGaps && k < min(i+Reach, len(times)-1); k++ {
+		if other := gapAfter(times, k); gap*2/3 <= other && other <= gap*5/2 && InSight(times[k], times[i]) && InSight(times[i], times[k+1]) {
+			like++
+		}
+	}
+	return like == beatGaps
 }

@@ -163,7 +163,7 @@ func (b *Builder) Add(r *run.Run) (skipTo []byte, err error) {
 		return b.addToEnds(r)
 	}
 	if b.kind == Lone {
-		return b.addLone(r)
+		return b.addLone(r), nil
 	}
 	if b.kind == Stays {
 		b.addToStays(r)
@@ -242,6 +242,8 @@ func (b *Builder) endSeries(ended bool) (err error) {
 		b.sendEnds(ended && !b.beganEarlier())
 	case b.kind == Fringes:
 		err = b.sendEdges(ended && !b.beganEarlier())
+	case b.kind == Lone:
+		err = b.sendLone()
 	default:
 		b.sendRows()
 	}

@@ -208,13 +208,14 @@ func (g *Integrator) addHolds(limit int) {
 	times, values, w := g.recent.Times, g.recent.Values, &g.Spec.Window
 	followed, rule := min(limit, len(times)-1), g.register.Declared.Interval
 	begun, _ := slices.BinarySearch(times, w.From)
+	noStrays := len(g.register.Declared.Strays) == 0
 	for i := max(first, begun-1); i < limit && times[i] < w.To && len(g.List) <= MaxRows; i++ {
-		if cadence.Reach <= i && i < followed && times[i] >= w.From {
+		if noStrays && cadence.Reach <= i && i < followed && times[i] >= w.From {
 			if i += g.AddSteady(times[i:followed+1], values[i:followed], rule.SteadyBand(times[i-cadence.Reach:i+1])); i == limit {
 				return
 			}
 		}
-		if rule == 0 && cadence.Reach <= i && i+1 == len(times) && times[i] < w.Now && uint64(times[i]-times[i-cadence.Reach]) <= cadence.LongestInterval {
+		if noStrays && rule == 0 && cadence.Reach <= i && i+1 == len(times) && times[i] < w.Now && uint64(times[i]-times[i-cadence.Reach]) <= cadence.LongestInterval {
 			// A live meter's last reading surely holds for the rest of the window, unless the next is overdue. A slow one's hold may be only assumed.
 			if h := cadence.HoldAtMost(times, i, rule.SteadyBand(times[i-cadence.Reach:]).Longest()); h.Lapsed(times[i]).End > min(w.To, w.Now) {
 				g.AddHold(times[i], values[i], h)

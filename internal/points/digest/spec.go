@@ -56,7 +56,8 @@ const (
 	Ends
 	// Stays gives each series' blocks, as far as the flanks of the Window, which for an Increase are a register's. Since version 6.
 	Stays
-	// Lone gives a row for each reading in the Window that may have no other within the limit of its declared interval. Unless Listed, a series' first is enough. Since version 7.
+	// Lone gives a row for each reading that may stand alone, in the Window or last before it. Unless Listed, one row names a series that may have any.
+	// It passes over a series with no declared interval, unless IDs are unique. Since version 7.
 	Lone
 )
 

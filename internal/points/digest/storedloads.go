@@ -49,7 +49,7 @@ type skimmer struct {
 // skim reports whether it has taken the next run, of which the times from <= t < to count.
 func (g *Integrator) skim(r *run.Run, from, to int64) (taken bool, err error) {
 	k, rule := &g.skimmer, g.register.Declared.Interval
-	known := r.Figures != nil && from <= r.First && r.Last < to && k.next.Read(r.Figures) && k.next.HasAreas &&
+	known := r.Figures != nil && len(g.register.Declared.Strays) == 0 && from <= r.First && r.Last < to && k.next.Read(r.Figures) && k.next.HasAreas &&
 		(rule == 0 || k.next.LongestGap <= cadence.HoldFor(uint64(rule)))
 	joins := known && k.known
 	if joins && rule == 0 {

@@ -32,11 +32,11 @@ type Stray struct {
 // Hold returns that of reading i.
 func (d *Declaration) Hold(times []int64, i int) cadence.Hold {
 	h := d.Interval.Hold(times, i)
-	if h.Followed || len(d.Strays) == 0 {
+	if len(d.Strays) == 0 || h.IsAssumed() {
 		return h
 	}
 	if at, strays := slices.BinarySearchFunc(d.Strays, times[i], func(s Stray, t int64) int { return cmp.Compare(s.Time, t) }); strays {
-		return cadence.Hold{End: h.Lapsed(times[i]).End, Estimated: true, Yields: d.Strays[at].Sure}
+		h.Estimated, h.Measured, h.Yields = true, 1, d.Strays[at].Sure // with nothing measured it would not lapse
 	}
 	return h
 }

@@ -6,6 +6,7 @@
 package figures
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"time"
@@ -137,14 +138,9 @@ func (f *Figures) Walk(steady func(from, to int64, area float64), broken func(Br
 	until(from, times[len(times)-1])
 }
 
-// HasNoLoneReading reports whether each surely has another within a limit.
-func (f *Figures) HasNoLoneReading(limit uint64) bool {
-	for i := 1; i < len(f.breaks); i++ {
-		if f.breaks[i].At == f.breaks[i-1].At+1 {
-			return false
-		}
-	}
-	return f.HasAreas && f.LongestGap <= limit
+// MissesNone reports whether a block has a reading in every interval. With none declared, it goes by its last gaps.
+func (f *Figures) MissesNone(declared cadence.Interval) bool {
+	return f.HasAreas && len(f.breaks) == 0 && cmp.Or(declared, cadence.Interval(cadence.IntervalOf(f.TailHold))).MissesNone(f.LongestGap)
 }
 
 // IsSilentAt reports whether the step across an hour's edge in the block is a silence, or long.

@@ -141,7 +141,7 @@ func (l *Lanes) giveSteady(r *laneReading, at, most int) (n int) {
 	} else if m == nil || m.End != times[at+1] || r.lane.feeder == "" {
 		return 0
 	}
-	if at++; most <= 0 || times[at] < w.From || times[at] >= w.To {
+	if at++; most <= 0 || len(r.lane.declared.Strays) > 0 || times[at] < w.From || times[at] >= w.To {
 		return 0
 	}
 	l.lend(m, func(s *digest.Spreader) {
