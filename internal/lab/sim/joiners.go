@@ -15,7 +15,6 @@ import (
 	"meterline/internal/caller/settle"
 	"meterline/internal/caller/write"
 	"meterline/internal/cluster/turns"
-	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/node/replica"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
@@ -179,20 +178,18 @@ func (j *joiners) write(c *client, points []point, then func(error)) {
 	builder, sent := j.book.begin(points)
 	var err error
 	c.runErrand(cmp.Or(c.errandLimit, time.Minute), func(cluster settle.Cluster) {
-		var doubt whereabouts.Stamp
-		for round := 0; err == nil && builder.Len() > 0; round++ {
+		for round, due := 0, []*settle.Rest{{Points: *builder}}; err == nil && len(due) > 0; round++ {
 			var p *settle.Placement
-			if p, err = settle.Place(builder, &settle.LookUp{Cluster: cluster}, &j.loners); err != nil {
+			if p, err = settle.Place(&due[0].Points, &settle.LookUp{Cluster: cluster}, &j.loners); err != nil {
 				sent.refused = round == 0
 				return
 			}
 			err = cluster.Write(p.Points, func(op *write.Write) {
-				op.InDoubtSince(doubt)
-				if p.Prepare(op, false); c.leastStride > 0 {
+				if p.Prepare(op, due[0].Terms); c.leastStride > 0 {
 					op.WhileItProgresses(c.leastStride, func() time.Duration { return cmp.Or(c.timeout, writeTimeout) })
 				}
 			}, p.Check)
-			builder, doubt, sent.refused = &p.Withdrawn, p.Doubt, round == 0 && errors.Is(err, route.ErrRefused)
+			due, sent.refused = append(p.Withdrawn, due[1:]...), round == 0 && errors.Is(err, route.ErrRefused)
 		}
 	}, func() {
 		j.w.logf("a joiner wrote %v from %v: %v", points, sent.first, err)
@@ -255,10 +252,14 @@ func (j *joiners) read(c *client, request read.Request, then func(error)) {
 	})
 }
 
+func (j *joiners) idle() bool {
+	return !slices.ContainsFunc(j.clients, func(c *client) bool { return c.busy })
+}
+
 // finish requires service, and that nothing is left unsettled.
 func (j *joiners) finish() {
 	j.stopped = true
-	j.w.runUntil(2*time.Minute, func() bool { return !slices.ContainsFunc(j.clients, func(c *client) bool { return c.busy }) })
+	j.w.runUntil(2*time.Minute, j.idle)
 	j.w.runFor(5 * time.Second) // for the late calls
 	j.insist("reading all feeders", func(c *client, then func(error)) { j.read(c, allJoined(), then) })
 	j.w.complain(j.book.checkOneValue(j.clients[0].answer))
