@@ -56,6 +56,20 @@ func TestBrowserPlotsNoAnswerMisleadingly(t *testing.T) {
 		plot(b, "select feeder, time::date as day, extract(hour from time), sum(value)"+numbered+"group by 1, 2, 3 order by 1, 2, 3", "sum")
 		b.see("#sql-plot", "1 · extract 11 8 2 · extract 0 120")
 	})
+	b.run("a number before the time splits only what is no one series", func(b tab) {
+		const hours = " from (select n, timestamptz '2025-05-05' + n * interval '1 hour' as time from generate_series(0, 47) n) h "
+		for statement, lines := range map[string]string{
+			"select count(*), time, avg(n + 0.5)" + hours + "group by time, n % 5 order by n % 5":                                                  "1",
+			"select n % 3 as heard, time, n + 0.5 as avg" + hours + "order by time desc":                                                           "1",
+			"select n % 3 as zone, time, n + 0.5 as avg" + hours + "order by 1, 2":                                                                 "3",
+			"select feeder::int * 7 as zone, time + feeder::int * interval '1 minute' as time, avg(value)" + numbered + "group by 1, 2 order by 2": "2",
+		} {
+			plot(b, statement, "avg by time")
+			if got := b.evaluate(`plot.series.length - 1`); got != lines || strings.Contains(b.text("#sql-plot .u-legend"), "count") {
+				b.t.Errorf("%s has %s lines: %s", statement, got, b.text("#sql-plot .u-legend"))
+			}
+		}
+	})
 	b.run("rows that nothing tells apart are not plotted", func(b tab) {
 		b.runSQL("select time, value" + numbered)
 		b.see("#sql-undrawn", "This cannot be plotted")

@@ -5,6 +5,8 @@ const NOT_FINITE = /^(NaN|[-+]?Inf)/;
 const OPEN_ENDS = [Date.UTC(1600, 0), Date.UTC(3000, 0)];
 // Numbers under these names say how sound a figure is, whose it is, and when.
 const QUALIFIER = /^(estimated|covered|hours|(\w+_)?meters)$/, ID = /^(feeder|meter|transformer|phase|tariff|(\w+_)?id)$/;
+// An aggregate that has no alias is named after its function.
+const AGGREGATE = /^(count|sum|min|max|avg)$/;
 const PART_OF_TIME = /^(extract|date_part|minute|hour|day|(iso)?dow|doy|week|month|quarter|year)$/;
 
 // columnsOf returns those that have some value of a kind, and none of another but such as are allowed.
@@ -31,6 +33,12 @@ export function axisOf(answer) {
   return timesOf(answer).reduce((best, i) => (best === undefined || spread(i) > spread(best) ? i : best), undefined);
 }
 
+// isOneSeries reports whether the rows follow each other in time, either way, and mostly at one pace.
+function isOneSeries(rows, axis) {
+  const steps = rows.slice(1).map((row, i) => timeOf(row[axis]) - timeOf(rows[i][axis])), usual = steps.toSorted((a, b) => a - b)[steps.length >> 1];
+  return steps.every((step) => step / usual > 0) && steps.filter((step) => Math.abs(step / usual - 1) < 1 / 4).length > steps.length * 2 / 3;
+}
+
 // labeller returns a function that names a row's group. Texts and ids always count. Whole numbers, truths and times do as far as
 // it takes to tell apart the rows that have one time on the axis, which may be undefined.
 export function labeller(answer, plotted, axis) {
@@ -38,10 +46,12 @@ export function labeller(answer, plotted, axis) {
   const others = [...names.keys()].filter((i) => i !== plotted && i !== axis && rows.some((row) => row[i]));
   const isText = (i) => !numbers.includes(i) && !times.includes(i) && !rows.every((row) => !row[i] || row[i].truth);
   const isCode = (i) => !numbers.includes(i) || rows.every((row) => !row[i] || Number.isInteger(row[i].number));
-  const isGroup = (i) => numbers.includes(i) && isCode(i) && (ID.test(names[i]) || (i < axis && distinct(rows, (row) => row[i]?.text) < rows.length && !QUALIFIER.test(names[i])));
+  const placed = axis === undefined ? rows : rows.filter((row) => timeOf(row[axis]) !== undefined);
+  // Groups may be out of step, so that their times alone tell the rows apart.
+  const leadsTime = (i) => i < axis && distinct(rows, (row) => row[i]?.text) < rows.length && !QUALIFIER.test(names[i]) && !AGGREGATE.test(names[i]) && !isOneSeries(placed, axis);
+  const isGroup = (i) => numbers.includes(i) && isCode(i) && (ID.test(names[i]) || leadsTime(i));
   const bare = new Set(others.filter((i) => isText(i) || times.includes(i)));
   const labelBy = (columns) => (row) => columns.map((i) => `${bare.has(i) ? "" : `${names[i]} `}${row[i]?.text ?? "NULL"}`).join(" · ");
-  const placed = axis === undefined ? rows : rows.filter((row) => timeOf(row[axis]) !== undefined);
   const toldApart = (columns) => distinct(placed, (row) => `${row[axis]?.time} ${labelBy(columns)(row)}`);
 
   let columns = others.filter((i) => isText(i) || isGroup(i)), told = toldApart(columns);
