@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
 """Times the searches that settle a doubt about an id's other feeders, or about a register's faults.
 
-usage: measure.py FOLDER FIRST_PORT PROGRAM...
+usage: [SETS=doubts,movers,loads] measure.py FOLDER FIRST_PORT PROGRAM...
 
 It loads five nodes in FOLDER with the first program. Then each program in turn serves that data, three times.
 It prints the least of some runs' milliseconds, and of the nodes' CPU.
 """
-import contextlib, os, subprocess, sys, time, urllib.parse, urllib.request
+import contextlib, os, random, subprocess, sys, time, urllib.parse, urllib.request
 
 folder, port, programs = sys.argv[1], int(sys.argv[2]), sys.argv[3:]
 addrs = [f"127.0.0.1:{port + i}" for i in range(5)]
@@ -59,6 +59,20 @@ def fill_movers(_):
         load("v", 2000 + i // 300, movers[i:i + 300], range(2 * DAY - (3600 if i % 3000 == 0 else 0), 4 * DAY, 3600), lambda t: t)
 
 
+def fill_loads(program):
+    draw = random.Random(1)
+    for name, feeder, count, step, days in ("kw", 1, 1500, 900, 4), ("free", 2, 1500, 900, 4), ("free", 3, 50, 60, 20), ("free", 4, 1500, DAY, 40):
+        for first in range(0, count, 10):  # ten meters miss the same 0.7% of their readings
+            times = [t for t in range((100 - days // 2) * DAY, (100 + days // 2) * DAY, step) if draw.random() > 0.007]
+            load(name, feeder, range(10000 * feeder + first, 10000 * feeder + first + 10), times, lambda t: 1 + t % 7)
+    cli(program, "declare", "channel", "p.kw", "load", "--interval", "15m")
+    cli(program, "declare", "ids", "unique")
+
+
+LOADS = {
+    "an hour of 1,500, declared": (1, 3600), "a day of those": (1, DAY), "an hour of 1,500, with no interval": (2, 3600), "a day of the latter": (2, DAY),
+    "ten days of 50 each minute": (3, 10 * DAY), "a day of 1,500 daily ones": (4, DAY),
+}
 CASES = {
     "a day of 100 registers in use": (1, DAY, "increase"), "the same, never used": (2, DAY, "increase"), "never used, with namesakes": (3, DAY, "increase"),
     "at zero since a move": (4, DAY, "increase"), "undeclared daily counters": (5, DAY, "increase"), "replaced two days before": (6, DAY, "increase"),
@@ -92,18 +106,33 @@ def ask(feeder, length, kind):
     return retry(lambda: web.open(f"http://{addrs[0]}/v1/summary?" + urllib.parse.urlencode(query)).read())
 
 
-for data, fill_data in ("doubts", fill), ("movers", fill_movers):
+def time_queries(program, cpu, cases):
+    for name, case in cases.items():
+        show(program, name, [cost(cpu, lambda: ask(*case)) for _ in range(21)])
+
+
+def time_ids(program, cpu):
+    cli(program, "declare", "ids", "undeclared")
+    for ids in "unique", "undeclared":
+        show(program, f"ids {ids}, with {MOVERS} moved", [cost(cpu, lambda: cli(program, "declare", "ids", ids))])
+
+
+def show(program, name, runs):
+    print(f"{os.path.basename(program):16} {name:36} {min(r[0] for r in runs):8.1f} {min(r[1] for r in runs):8.1f}", flush=True)
+
+
+SETS = {
+    "doubts": (fill, lambda *on: time_queries(*on, CASES)), "movers": (fill_movers, time_ids),
+    "loads": (fill_loads, lambda *on: time_queries(*on, {name: (*case, "total") for name, case in LOADS.items()})),
+}
+chosen = os.environ.get("SETS", ",".join(SETS)).split(",")
+for data in chosen:
     if not os.path.exists(f"{folder}/{data}"):
         os.makedirs(f"{folder}/{data}")
         with cluster(programs[0], data):
             cli(programs[0], "init")
-            fill_data(programs[0])
+            SETS[data][0](programs[0])
 for program in programs * 3:
-    show = lambda name, runs: print(f"{os.path.basename(program):16} {name:36} {min(r[0] for r in runs):8.1f} {min(r[1] for r in runs):8.1f}", flush=True)
-    with cluster(program, "doubts") as cpu:
-        for name, case in CASES.items():
-            show(name, [cost(cpu, lambda: ask(*case)) for _ in range(21)])
-    with cluster(program, "movers") as cpu:
-        cli(program, "declare", "ids", "undeclared")
-        for ids in "unique", "undeclared":
-            show(f"ids {ids}, with {MOVERS} moved", [cost(cpu, lambda: cli(program, "declare", "ids", ids))])
+    for data in chosen:
+        with cluster(program, data) as cpu:
+            SETS[data][1](program, cpu)
