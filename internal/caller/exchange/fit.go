@@ -199,16 +199,20 @@ func verdict(c closeness, there, home Sides, mayFall bool) Verdict {
 	hasStep := home.both() && home.isUnbroken(to-from)
 	namesakes := there.contradict(home, mayFall)
 	switch {
-	case there.Unseen || home.Unseen && c > distant:
+	case there.Unseen:
 		return Contested
 	case !there.both() && c == apart:
 		return Unplaced
+	case !there.both() && c > distant && home.Unseen:
+		return Contested // it may be Inherited
 	case !there.both() && (c == distant || c == shifted || home.any()):
 		return Pending
 	case !there.both():
 		return Inherited
 	case c == apart:
 		return Unfit
+	case home.Unseen:
+		return Contested
 	case there.isTwin(home):
 		return Twin
 	case !hasStep && c == printed:
