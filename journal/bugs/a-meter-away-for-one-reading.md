@@ -21,4 +21,6 @@ So the meter's own feeder keeps the interval, unmarked, as an increase keeps a s
 
 **Tests.** `TestAMeterThatIsAwayForOneReadingCountsOnceOrIsMarked` was the known bug. `TestStraysAreTheSameInEveryWindow`, and the two on a reading that stands alone, hold the other side.
 
+The rule was [widened later](a-load-that-flapped-counted-on-both-feeders.md).
+
 **Cost.** One more scan for such a total, and with lone readings a look-up and probes. See [the times](../cost-of-settling-doubts.md). Totals with no declared interval make no more calls.
