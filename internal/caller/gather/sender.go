@@ -26,8 +26,10 @@ type Sender struct {
 	plans     plans
 	former    FormerSender
 	permits   permits
+	standings standings
 	throttle  throttle
 	patience  patience
+	turns     sampleTurns
 	// era is the newest that it has heard of. A node shares it with its Gatherer.
 	era atomic.Uint64
 	// consignments.mu may be held while the router is used.
