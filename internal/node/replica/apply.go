@@ -131,6 +131,7 @@ func (s *seat) apply(e wal.Entry) {
 	if s.leader != nil {
 		s.traceEntry(&command, deleted)
 		s.noteClosings(&command, &effect)
+		s.noteMeters(&command, &effect)
 		s.proposalApplied(&command, &effect)
 	}
 	if s.state.Descriptor.Changed == at {

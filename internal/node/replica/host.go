@@ -113,6 +113,8 @@ type Host struct {
 	cleaning  cleaning
 	odometer  odometer
 
+	knownMeters knownMeters
+
 	sleepers
 
 	maintainAt time.Duration

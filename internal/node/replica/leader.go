@@ -26,6 +26,7 @@ type leader struct {
 	term  uint64
 	// inherited is the last index that the seat had when it took the lead.
 	inherited uint64
+	memo      memo
 	writeQueue
 	// trail is nil until the first entry of the term is applied.
 	trail   *ordering.Trail

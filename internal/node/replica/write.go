@@ -155,6 +155,7 @@ func (s *seat) screen(w *Write) (protocol.WriteResult, bool) {
 	if w.Adds != nil && s.markAdds(w) != nil {
 		return refuse(protocol.Unavailable, "it has yet to log the cluster's version")
 	}
+	s.recallMeters(w)
 	s.checkStored(w)
 	s.passDeletes(w)
 	s.carryListed(w)
