@@ -2,6 +2,7 @@ package execute
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"testing"
 	"time"
@@ -47,6 +48,13 @@ func (a oneAttribute) countRows(t *testing.T, text string) (count int, err error
 
 func TestOnlyALookUpThatMayShowMetersNeedsTheAttributes(t *testing.T) {
 	const attributes, columns = "select a.attname from pg_attribute a where ", "select * from information_schema.columns where "
+	const ofJDBC = `select * from (select a.attname, row_number() over (partition by a.attrelid order by a.attnum) from pg_namespace n
+		join pg_class c on c.relnamespace = n.oid join pg_attribute a on a.attrelid = c.oid join pg_type t on a.atttypid = t.oid
+		left join pg_attrdef def on a.attrelid = def.adrelid and a.attnum = def.adnum
+		where a.attnum > 0 and n.nspname like 'public' and c.relname like '%s') c where attname like '%%'`
+	const ofSQLAlchemy = `select a.attname from pg_class c left join pg_attribute a on c.oid = a.attrelid and a.attnum > 0 and not a.attisdropped
+		left join pg_description d on d.objoid = a.attrelid and d.objsubid = a.attnum join pg_namespace n on n.oid = c.relnamespace
+		where pg_table_is_visible(c.oid) and n.nspname != 'pg_catalog' and c.relname in ('%s') order by c.relname, a.attnum`
 	for _, c := range []struct {
 		text  string
 		rows  int
@@ -57,6 +65,14 @@ func TestOnlyALookUpThatMayShowMetersNeedsTheAttributes(t *testing.T) {
 		{columns + "table_schema = 'public' and table_name = 'readings'", 5, false},
 		{"select relnatts from pg_class where relname = 'readings'", 1, false},
 		{"select relname from pg_class where relname = 'meters'", 1, false},
+		{"select a.attname from pg_class c join pg_attribute a on a.attrelid = c.oid where c.relname = 'readings'", 5, false},
+		{"select a.attname from pg_attribute a, pg_class c where a.attrelid = c.oid and c.relname in ('readings', 'latest')", 10, false},
+		{fmt.Sprintf(ofJDBC, "read%"), 5, false},
+		{fmt.Sprintf(ofSQLAlchemy, "readings"), 5, false},
+		{fmt.Sprintf(ofJDBC, "%e%s"), 10, true},
+		{fmt.Sprintf(ofSQLAlchemy, "meters"), 5, true},
+		{"select * from pg_attribute a left join (select oid from pg_class where relname = 'readings') c on a.attrelid = c.oid where attname = 'phase'", 1, true},
+		{"select * from pg_attribute a join pg_class c on a.attnum = length(c.relname) - 3 where c.relname = 'readings' and attname = 'phase'", 1, true},
 		{attributes + "attrelid = 'meters'::regclass", 5, true},
 		{attributes + "attrelid = 16384 or attname = 'phase'", 6, true},
 		{columns + "table_name = 'meters'", 5, true},
@@ -75,16 +91,11 @@ func TestOnlyALookUpThatMayShowMetersNeedsTheAttributes(t *testing.T) {
 	}
 }
 
-// ADBC sends the first as it connects. JDBC and SQLAlchemy find a table's columns as the second does.
-func TestKnownBugDriversNeedTheAttributesToDescribeReadings(t *testing.T) {
-	for _, text := range []string{
-		"select attrelid, attname, atttypid from pg_catalog.pg_attribute order by attrelid, attnum",
-		"select a.attname from pg_class c join pg_attribute a on a.attrelid = c.oid where c.relname = 'readings'",
-	} {
-		if _, err := (oneAttribute{}).countRows(t, text); err != nil {
-			t.Fatal(err)
-		}
-		_, err := oneAttribute{down: true}.countRows(t, text)
-		knownbug.Shows(t, err)
+func TestKnownBugADBCNeedsTheAttributesToConnect(t *testing.T) {
+	const text = "select attrelid, attname, atttypid from pg_catalog.pg_attribute order by attrelid, attnum"
+	if _, err := (oneAttribute{}).countRows(t, text); err != nil {
+		t.Fatal(err)
 	}
+	_, err := oneAttribute{down: true}.countRows(t, text)
+	knownbug.Shows(t, err)
 }

@@ -43,6 +43,9 @@ func (r *Run) joining(join algebra.Join) *joining {
 	if j.local = max(leftWeight, rightWeight) == noReads; leftWeight < rightWeight {
 		j.held, j.passing = left, right
 	}
+	if j.local && j.held.describesColumns() && !j.passing.describesColumns() {
+		j.held, j.passing = j.passing, j.held // so that the tables are known first
+	}
 	if !j.findMeterKey() && min(leftWeight, rightWeight) >= eachMeter { // neither is likely to fit
 		if j.held, j.passing = j.passing, j.held; !j.findMeterKey() {
 			j.held, j.passing = j.passing, j.held
@@ -122,16 +125,22 @@ func weightOfPlan(p *plan.Plan) weight {
 	return eachReading
 }
 
-// narrower returns nil unless a column is the meter of the query's source, and selecting some meters there just leaves out the others' rows.
-func narrower(q *algebra.Query, column int) func(meters []string) *algebra.Query {
+// origins returns the columns of a query's source that one of its own is equal to, if selecting some values there just leaves out the others' rows.
+func origins(q *algebra.Query, column int) columns {
 	sources := only(column)
 	for _, step := range slices.Backward(q.Steps) {
 		sources = sourcesOf(step, sources)
 		_, limits := step.(algebra.Limit)
 		if keys, holds := keysOf(step); limits || holds && !keys.covers(sources) {
-			return nil
+			return columns{}
 		}
 	}
+	return sources
+}
+
+// narrower returns nil unless a column has its origin in the meter of the query's source.
+func narrower(q *algebra.Query, column int) func(meters []string) *algebra.Query {
+	sources := origins(q, column)
 	from := func(source algebra.Source) *algebra.Query {
 		narrowed := *q
 		narrowed.Source = source
@@ -175,13 +184,18 @@ func (r *Run) join(join algebra.Join, d demand) stream {
 	if j.ofMeters != nil {
 		return j.meterByMeter(d.apart)
 	}
-	passing := r.open(j.passing.query, demand{j.passing.used.and(columnsIn(j.passing.keys...)), j.of(&j.passing, d.apart)})
+	wants := demand{j.passing.used.and(columnsIn(j.passing.keys...)), j.of(&j.passing, d.apart)}
+	passing := r.open(j.passing.query, wants)
 	out := stream{batches: func(yield func(*batch) bool) {
 		p := j.pairing(yield)
 		defer p.close()
 		j.takeHeld(r.open(j.held.query, demand{used: j.held.used.and(columnsIn(j.held.keys...))}).batches, false, func(rows *store) bool {
 			if p.hash(rows); rows.Len > 0 || j.passing.kept {
-				for b := range passing.batches {
+				in := passing
+				if spared := j.passing.withoutAttributes(rows); spared != nil {
+					in = r.open(spared, wants)
+				}
+				for b := range in.batches {
 					if p.stretch = b.Stretch; !p.pass(b) {
 						return false
 					}

@@ -35,6 +35,35 @@ func (r *Run) catalogTable(t *catalog.Table, used columns) algebra.Table {
 	return algebra.Table{Columns: t.Columns, Rows: t.Rows}
 }
 
+// describesColumns reports whether a side is a table of the catalogue that has a row for each attribute, and gives only those in a pair.
+func (s *side) describesColumns() bool {
+	source, ok := s.query.Source.(algebra.Catalog)
+	return ok && !s.kept && source.TellsOfAttributes(columns{}.has)
+}
+
+// withoutAttributes returns a side that needs no range, if the held rows that it is to pass name only tables other than meters. Drivers find a table's columns so.
+func (s *side) withoutAttributes(held *store) *algebra.Query {
+	if !s.describesColumns() {
+		return nil
+	}
+	source := s.query.Source.(algebra.Catalog)
+	for i, key := range s.keys {
+		if isColumn(key) && slices.ContainsFunc(origins(s.query, key.Index).listed, func(column int) bool {
+			for row := range held.Len {
+				if !source.IsOfAnotherTable(column, held.Columns[i].At(row)) {
+					return false
+				}
+			}
+			return true
+		}) {
+			spared := *s.query
+			spared.Source = algebra.Table{Columns: source.Columns, Rows: source.Rows}
+			return &spared
+		}
+	}
+	return nil
+}
+
 // meters ends each batch between two meters, and makes it a stretch.
 func (r *Run) meters(source algebra.Meters, used columns) batches {
 	return func(yield func(*batch) bool) {
