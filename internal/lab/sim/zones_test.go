@@ -20,8 +20,8 @@ var placementBugs = []plantedBug{
 		new: "case !BUG && h.now-began > lastCopyPatience &&", story: "TestALastCopyDoesNotWaitForAMoveToADeadMachine",
 	},
 	{
-		name: "take up a returning zone only by lottery", file: "node/balance/zones.go", old: "if large {",
-		new: "if large && !BUG {", story: "TestAZoneThatWasGivenUpIsSoonUsedAgain",
+		name: "take up a returning zone only by lottery", file: "node/balance/zones.go", old: `return zone == "" || a.Nodes == 0`,
+		new: `return BUG || zone == "" || a.Nodes == 0`, story: "TestAZoneThatWasGivenUpIsSoonUsedAgain",
 	},
 	{
 		name: "give seats to a node that is stopping", file: "node/housekeeping.go", old: "Stopping: n.Seats.Stopping(),",

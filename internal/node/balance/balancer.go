@@ -115,6 +115,8 @@ type Balancer struct {
 	around *Surroundings
 	scale  scale
 	share  share
+	// largeZones are those of the Surroundings.
+	largeZones map[string]int
 
 	histories map[cluster.RangeID]*history
 	// promised is the effect of this leader's moves that reports may not show yet.
@@ -162,7 +164,7 @@ func New(policy Policy, random *rand.Rand, logger *slog.Logger) *Balancer {
 // Plan makes at most one change to each range, the worst off first.
 func (b *Balancer) Plan(now time.Duration, ranges []Range, around *Surroundings) {
 	b.NoteAbsences(now, around)
-	b.scale = b.measure()
+	b.scale, b.largeZones = b.measure(), around.largeZones()
 	b.share.note(now, around)
 	b.forget()
 	b.noteSilences()

@@ -2,6 +2,7 @@ package balance
 
 import (
 	"iter"
+	"maps"
 	"slices"
 
 	"meterline/internal/cluster"
@@ -147,10 +148,11 @@ func (b *Balancer) mayMend(present *layout) bool {
 }
 
 // mendZones looks about once a second for the cheapest change that leaves a healthy range less at risk.
+// One that lacks a large zone looks in every plan, since by lot alone some of many ranges would wait ten times as long.
 func (b *Balancer) mendZones(r *Range) bool {
 	var best choice
 	present := r.layout()
-	if !b.due(lookEvery/4) || !b.mayMend(&present) {
+	if !b.due(lookEvery/4) && !b.lacksLargeZone(&present) || !b.mayMend(&present) {
 		return false
 	}
 	risk := b.risk(r, &present)
@@ -172,16 +174,43 @@ func (b *Balancer) mendZones(r *Range) bool {
 // oddsFor returns in how many looks a range takes up one machine of a further zone. A zone that is large enough for a seat of every range is
 // taken up at once. But every range may want the few machines of a small one, and reports are seconds old, so each draws about a tenth of its share a second.
 func (b *Balancer) oddsFor(zone string) int {
-	a := b.around
+	if known, large := b.largeZones[zone]; large {
+		return known
+	}
+	return 2 * max(b.around.Nodes, 1)
+}
+
+// largeZones returns how many live machines are known in each zone that is large enough for a seat of every range.
+func (a *Surroundings) largeZones() map[string]int {
+	known, partners := map[string]int{a.Self.Node.Zone: 1}, map[string]int{a.Self.Node.Zone: 1}
+	for i := range a.Partners {
+		known[a.Partners[i].Node.Zone]++
+		partners[a.Partners[i].Node.Zone]++
+	}
+	for i := range a.Strangers {
+		known[a.Strangers[i].Node.Zone]++
+	}
 	suffice := func(machines, among int) bool {
 		return machines > 1 && float64(machines)*zoneTakes*cluster.Voters >= float64(among)
 	}
-	known, partners := a.census(zone)
-	large := zone != "" && a.Nodes > 0 && (suffice(known, a.Nodes) || suffice(partners, max(1+len(a.Partners), freePartners)))
-	if large {
-		return known
+	maps.DeleteFunc(known, func(zone string, machines int) bool {
+		return zone == "" || a.Nodes == 0 || !suffice(machines, a.Nodes) && !suffice(partners[zone], max(1+len(a.Partners), freePartners))
+	})
+	return known
+}
+
+// lacksLargeZone reports whether a layout has two seats in one zone, and none in another that is large.
+func (b *Balancer) lacksLargeZone(l *layout) bool {
+	shares := false
+	for i := range l {
+		shares = shares || l.sharesZone(i)
 	}
-	return 2 * max(a.Nodes, 1)
+	for zone := range b.largeZones {
+		if shares && !slices.ContainsFunc(l[:], func(p place) bool { return p.machine.Node.Zone == zone }) {
+			return true
+		}
+	}
+	return false
 }
 
 // isCramped reports whether a live seat's disk is nine tenths full. Logs grow while a keeper is away, and must not fill it.
