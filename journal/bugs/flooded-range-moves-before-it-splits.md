@@ -44,3 +44,10 @@ The wait now covers a keeper's move for balance too. The test is unchanged, and 
 
 At five times capacity, seeds 2, 12 and 22 failed among about 18 of 24 that ran before the trial was ended for time. With the fix, 1 to 6 and 12 pass, and the rest were not run but for 22.
 **Seed 22 still fails as it did:** 2 s after the load fell all 170 writes were saved, but 143 within a second, where the test wants 153. It was not traced, and no seeds were run on the earlier code.
+
+### Seed 22, traced
+
+All the late writes were of feeders 23 to 33, whose two ranges one machine led. It had taken that lead at 12.7 s. At 13.4 s another range's leader gave it a third keeper's seat, presumably on a report from before, and that move lasted until 17.7 s.
+Four moves for overload were under way when the load fell at 15.1 s, and the last ended at 18.4 s. One of its two ranges then split, inside the second that is judged, and its writers tried four seats in turn. The latest write took 1.4 s.
+
+So it is the case above, of two leaders that choose one machine, and it is not mended. Other changes have since shifted the timings, and that seed passes, which shows nothing.
