@@ -142,3 +142,15 @@ Both waited for an answer that is now rightly refused. Their copies take that re
 A dispute outlasts that write until the range looks again, which was often over 5 s and may be a minute. One earlier run gave up after 30 s. Once, just after the command, `status` did not yet name the reading.
 
 **A restore of attributes alone** undoes nothing. While it was paused, a load and a delete both failed and named it, also in the control. The script now learns of the first rows from `meterline meters`, which exits with 3.
+
+## Three starved runs at e1d69f25
+
+The threads' times are from `/proc`'s `schedstat`, for the nodes and the recorder together, every two seconds.
+
+| run | cores that it got | threads waiting for one | result |
+|---|---|---|---|
+| `meterlab check --erase`, seed 7811, on seven shared cores | About 3.8 | 25 to 50 | Stopped after 5 minutes, and not judged. |
+| Bills with unique ids, seed 7812, on three cores | About 2.5 | 9 to 17 | 415 of 3,612 owed calls failed. No other rule was broken. |
+| Bills with undeclared ids, the same | About 2.5 | 9 to 15 | 286 of 3,880 owed calls failed. |
+
+The calls that were printed had run out of time. They were not traced further, and these runs say nothing of service on enough cores.

@@ -165,5 +165,5 @@ Two of the six are mended. `TestStalledClientHoldsUpNoHandlerAndLittleMemory` fa
 The other four met the transport's own timers, or their 20 s of patience, at about a twenty-fifth of a core. They are unchanged. The tests on real processes were only read: their upper bounds on time are all in the last stage.
 
 **Cores.** Tests that watch no clock now run under `nice`, and the linter too. So the race stage's hogs take no core from the real nodes beside them, and the second stage can start when eight processes of the first are left, and not one.
-By the log of a run of 1,106 s, that is about 140 s sooner. That is an estimate, and was not timed.
+By the log of a run of 1,106 s, that is about 140 s sooner. That is an estimate. The next whole run passed in 1,265 s, but had 24 cores and not 32, so it does not show the gain.
 The slow tests of arithmetic stay under the race detector. They are not single-threaded, since each answer passes the client's goroutines and the transport, and the stage ends before the tests on processes do.

@@ -9,4 +9,4 @@ Both ranges had just been split off, and had 4 to 6 s left in which they could h
 
 **Fix.** A range that shares a zone, and lacks one that is large enough for every range, looks in each plan. The lots for the machines stay, so that ranges do not all choose one. Small zones are as before.
 
-**Test.** The same, unchanged. ZONERESULT
+**Test.** The same, unchanged. Its two failing seeds pass, and so do seeds 1 to 60. That is too few to show a rate; the chance of missing for 4 s is now 0.25 to the 16th, where it was about 4%.
