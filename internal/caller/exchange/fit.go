@@ -203,6 +203,8 @@ func verdict(c closeness, there, home Sides, mayFall bool) Verdict {
 		return Contested
 	case !there.both() && c == apart:
 		return Unplaced
+	case !there.both() && c > distant && home.Unseen:
+		return Contested // it may be Inherited
 	case !there.both() && (c == distant || c == shifted || home.any()):
 		return Pending
 	case !there.both():
