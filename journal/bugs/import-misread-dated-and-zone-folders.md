@@ -9,6 +9,8 @@
 **The fix.** A dated folder is asked about if most rows lie outside it in every zone, or if their only time is named as one of handling. A folder that is itself so named is left out, since late readings under `ingest_date` are ordinary. So is `dt` or `ds` above a plain `time`, with a note.
 A folder that gives a zone is asked about if the times have none, unless `--tz` agrees.
 
-**What is left.** A column of load times with a plain name, such as `timestamp`, and within 14 hours of its folder's day, cannot be told from the readings' own.
+A model testing the first form found that it judged `year=/month=/day=` as only a year, and refused `month=2026-01-01` as one day. Both are mended.
+
+**What is left.** A folder with a Unix time is not compared with the rows. A column of load times with a plain name, such as `timestamp`, and within 14 hours of its folder's day, cannot be told from the readings' own.
 
 **The test** is `TestFoldersThatPartitionATable`.

@@ -11,3 +11,5 @@ A range index called `feeder` is in no column, so the readings were saved with n
 Arrow's reader of schemas allocates by a length that it does not check, so the few fields that matter are read with the FlatBuffers library.
 
 **The test** is `TestTypesThatParquetLacksAreNotReadings`, on files of DuckDB 1.5.1, pandas 3.0.6 and polars 1.44.2.
+
+**A first form was wrong.** A model testing it found that it added any duration to a date, such as an outage's length, which CSV had always done too. Such a column is now asked about, unless it is named as a time of day. It also called the NaN in pandas' JSON damage.

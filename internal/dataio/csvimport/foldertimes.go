@@ -32,29 +32,45 @@ func (l *layout) repeatsTime(f Folder) bool {
 }
 
 // handlingName says when a row was handled, which is not when it was measured.
-var handlingName = regexp.MustCompile(`(?i)(^|[^a-z])(load(ed)?|ingest(ed|ion)?|insert(ed)?|import(ed)?|export(ed)?|extract(ed)?|created?|updated?|modified|received|arriv(al|ed)|processed|etl|batch|run|snapshot) (at|on|date|dt|day|time|timestamp|ts|datetime)\b`)
+var handlingName = regexp.MustCompile(`(?i)(^|[^a-z])((up|down)?load(ed)?|sync(ed)?|fetched|ingest(ed|ion)?|insert(ed)?|import(ed)?|export(ed)?|extract(ed)?|created?|updated?|modified|received|arriv(al|ed)|processed|etl|batch|run|snapshot) (at|on|date|dt|day|time|timestamp|ts|datetime)\b`)
 
 func namesHandling(name string) bool {
 	return handlingName.MatchString(strings.Join(wordsOf(name), " "))
 }
 
-// span returns the day, month or year that a folder's value begins with.
-func (f Folder) span() (from, to time.Time, ok bool) {
-	for _, s := range []struct {
-		layout              string
-		years, months, days int
-	}{{time.DateOnly, 0, 0, 1}, {"20060102", 0, 0, 1}, {"2006-01", 0, 1, 0}, {"200601", 0, 1, 0}, {"2006", 1, 0, 0}} {
-		if from, err := time.Parse(s.layout, f.Value[:min(len(s.layout), len(f.Value))]); err == nil && (s.days > 0 || len(f.Value) == len(s.layout)) && from.Year() >= 1900 {
-			return from, from.AddDate(s.years, s.months, s.days), true
+// spanOf returns the day, week, month or year that a folder names. A year goes on in the folders for its month and day.
+func spanOf(f Folder, all []Folder) (from, to time.Time, ok bool) {
+	text, name := f.Value, plainName(f.Name)
+	for _, part := range [][]string{{"month", "mm", "monat"}, {"day", "dd"}} {
+		i := slices.IndexFunc(all, func(f Folder) bool { return slices.Contains(part, plainName(f.Name)) && len(f.Value) <= 2 })
+		if i < 0 || len(f.Value) != len("2006") {
+			break
 		}
+		text += fmt.Sprintf("-%02s", all[i].Value)
+	}
+	for _, s := range []struct {
+		layout       string
+		months, days int
+	}{{time.DateOnly, 0, 1}, {"20060102", 0, 1}, {"02.01.2006", 0, 1}, {"2006-01", 1, 0}, {"200601", 1, 0}, {"2006", 12, 0}} {
+		from, err := time.Parse(s.layout, text[:min(len(s.layout), len(text))])
+		if err != nil || s.days == 0 && len(text) != len(s.layout) || from.Year() < 1900 {
+			continue
+		}
+		// date_trunc names a longer period by its first day.
+		for period, longer := range map[string]struct{ months, days int }{"week": {0, 7}, "month": {1, 0}, "quarter": {3, 0}, "year": {12, 0}} {
+			if s.days > 0 && text == f.Value && strings.Contains(name, period) {
+				s.months, s.days = max(s.months, longer.months), max(s.days, longer.days)
+			}
+		}
+		return from, from.AddDate(0, s.months, s.days), true
 	}
 	return from, to, false
 }
 
 // liesOutside reports whether most of the sample is not of a folder's time, in any zone.
-func (l *layout) liesOutside(f Folder) bool {
+func (l *layout) liesOutside(f Folder, all []Folder) bool {
 	const slack = 14 * time.Hour
-	from, to, ok := f.span()
+	from, to, ok := spanOf(f, all)
 	outside := 0
 	for _, r := range l.sample {
 		var at moment
@@ -73,7 +89,7 @@ func (l *layout) leaveOutTime(f Folder, o *Options) error {
 	if len(o.TimeColumns) > 0 || namesHandling(f.Name) {
 		return nil
 	}
-	switch outside := l.liesOutside(f); {
+	switch outside := l.liesOutside(f, o.Folders); {
 	// Lakes give these names to the day of loading too.
 	case outside && (name == "dt" || name == "ds") && isTimeName(column):
 		o.notef("%s is not of the rows' times, and was left out", f)

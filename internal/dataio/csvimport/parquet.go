@@ -124,7 +124,7 @@ func (f *parquetFile) findTable(o *Options) (table, error) {
 		case i == f.markColumn || f.timesOf(i) != none:
 			stored.use = appendix
 		default:
-			stored.numeric, stored.clock = c.isNumeric(), c.kind == clockCells
+			stored.numeric, stored.clock, stored.duration = c.isNumeric(), c.kind == clockCells, c.duration
 		}
 	}
 	rows := f.newRows(nil)

@@ -42,6 +42,8 @@ type parquetColumn struct {
 	scale int
 	unit  int64
 	local bool
+	// duration says that its times of day are stored as lengths of time.
+	duration bool
 }
 
 // maxScale is that of the widest decimal that programs write.
@@ -64,7 +66,7 @@ func parquetColumnOf(column *parquet.Column, bySpark bool) parquetColumn {
 			parquet.Float: floatCells, parquet.Double: floatCells, parquet.ByteArray: textCells,
 		}[c.stored], !bySpark
 		if converted := column.Type().ConvertedType(); converted != nil && *converted == deprecated.Interval {
-			c.kind = clockCells
+			c.kind, c.duration = clockCells, true
 		}
 	case *format.StringType, *format.EnumType, *format.NullType:
 		c.kind = textCells

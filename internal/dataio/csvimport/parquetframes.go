@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -12,6 +13,9 @@ import (
 )
 
 // Data frames have types that Parquet lacks. Their writers store those as plain integers, and say what they mean only in the file's metadata.
+
+// nonFinite matches the numbers that Python writes into JSON, which has none such.
+var nonFinite = regexp.MustCompile(`-?\b(NaN|Infinity)\b`)
 
 // heedFrameTypes keeps such integers from being taken for readings.
 func (f *parquetFile) heedFrameTypes() error {
@@ -36,7 +40,7 @@ func (f *parquetFile) heedFrameTypes() error {
 		// Each is a stored column's name, or describes a range of numbers that is not stored.
 		Indexes []any `json:"index_columns"`
 	}
-	if err := json.Unmarshal([]byte(text), &frame); err != nil {
+	if err := json.Unmarshal([]byte(nonFinite.ReplaceAllString(text, "null")), &frame); err != nil {
 		return fmt.Errorf("the file's description by pandas is damaged: %w", err)
 	}
 	for _, column := range frame.Columns {
@@ -73,7 +77,7 @@ func (f *parquetFile) heedDurations(schema []byte) {
 		field := flatbuffers.Table{Bytes: message, Pos: header.Indirect(header.Vector(fields) + flatbuffers.UOffsetT(i*flatbuffers.SizeUOffsetT))}
 		if c := &f.columns[i]; c.kind == integerCells && field.GetByteSlot(fieldTypeID, 0) == durationID {
 			duration := within(field, fieldType)
-			c.kind, c.unit = clockCells, int64(units[duration.GetInt16Slot(durationUnit, defaultUnit)])
+			c.kind, c.duration, c.unit = clockCells, true, int64(units[duration.GetInt16Slot(durationUnit, defaultUnit)])
 		}
 	}
 }

@@ -28,9 +28,9 @@ type rowStream interface {
 type storedColumn struct {
 	// numeric cells have no decimal mark to doubt.
 	numeric bool
-	// clock means that its type is a time of day.
-	clock bool
-	use   storedUse
+	// clock means that its type is a time of day, or a duration, which may be one.
+	clock, duration bool
+	use             storedUse
 }
 
 // storedUse is set for a column that is left out unless a flag names it.

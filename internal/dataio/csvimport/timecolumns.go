@@ -180,11 +180,26 @@ func (l *layout) findClockColumn(o *Options) error {
 		return fmt.Errorf("both %s and %s hold a time of day; choose, as in --time-column %s,%s",
 			l.describe(clocks[0]), l.describe(clocks[1]), l.flagFor(l.timeColumn), l.flagFor(clocks[0]))
 	}
+	if len(clocks) == 1 && o.Period == 0 && l.mayBeALength(clocks[0]) {
+		return fmt.Errorf("%s may be a time of day or a length of time; pass --time-column %s,%s, or --ignore-column %[3]s",
+			l.describe(clocks[0]), l.flagFor(l.timeColumn), l.flagFor(clocks[0]))
+	}
 	if len(clocks) == 1 {
 		l.clockColumn = clocks[0]
 		l.use(l.clockColumn)
 	}
 	return nil
+}
+
+var lengthName = regexp.MustCompile(`duration|length|elapsed|dauer|outage|^(run|up|down|on|off|operating)time`)
+
+// mayBeALength takes a column whose cells are spelt as times of day.
+func (l *layout) mayBeALength(column int) bool {
+	name := plainName(l.names[column])
+	if column < len(l.stored) && l.stored[column].duration {
+		return name != "tod" && (!clockName.MatchString(name) || name == "period" || name == "interval")
+	}
+	return lengthName.MatchString(name) && !strings.Contains(name, "start") && !strings.Contains(name, "end")
 }
 
 // checkAgreement lets a file give its times twice, if they are the same times.
