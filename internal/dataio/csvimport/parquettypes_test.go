@@ -58,7 +58,7 @@ func TestTypesThatParquetLacksAreNotReadings(t *testing.T) {
 		"duckdb-interval":    "14/8812/kwh 01-13T00:30:00 1.5; 14/8812/kwh 01-13T01:00:00 3; 14/8812/kwh 01-13T01:30:00 4.5",
 		"pandas-timedelta":   "/8812/kwh 01-13T00:30:00 1.5",
 		"polars-duration":    "/8812/kwh 01-13T00:30:00 1.5",
-		"pandas-lengths":     `column "dark" may be a time of day or a length of time; pass --time-column date,dark, or --ignore-column dark`,
+		"pandas-lengths":     `column "dark" may be a time of day or a length of time; pass --time-column 2,3, or --ignore-column 3`,
 		"pandas-period":      "/8812/kwh 01-13T10:00:00 1.5",
 		"pandas-range-index": `pandas has not stored the index "feeder" as a column; write the file with index=True`,
 	} {
