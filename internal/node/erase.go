@@ -10,6 +10,9 @@ import (
 	"meterline/internal/wire/protocol"
 )
 
+// maxSettingCopy is in bytes, and leaves room for the longest list as JSON.
+const maxSettingCopy = 16 << 10
+
 // Erase checks a call that has an EraseRequest, and gives it to its range. It calls done exactly once.
 func (n *Node) Erase(now time.Duration, method protocol.Method, request *protocol.EraseRequest, done func(protocol.WriteResult)) {
 	if err := checkErase(method, request); err != nil {
@@ -20,6 +23,7 @@ func (n *Node) Erase(now time.Duration, method protocol.Method, request *protoco
 }
 
 func checkErase(method protocol.Method, request *protocol.EraseRequest) (err error) {
+	setting, hasSetting := request.Setting.Get()
 	switch onsets, hasOnsets := request.Onsets.Get(); {
 	case hasOnsets && len(onsets) != len(request.Spans):
 		return errors.New("it does not say of each span when its yield begins")
@@ -28,6 +32,8 @@ func checkErase(method protocol.Method, request *protocol.EraseRequest) (err err
 	case request.Method() != method || request.OfTurns() && (request.Retention != nil || request.Mark != nil) ||
 		request.OfFences() && method != protocol.MethodRaiseEra && method != protocol.MethodCloseListing || request.Yield != nil && (request.Rule != nil || request.Resurvey):
 		return errors.New("it is not of the kind that the call names")
+	case hasSetting && (method != protocol.MethodCopySetting || len(setting.Name)+len(setting.Value) > maxSettingCopy):
+		return errors.New("it has a setting that is too long, or is no call for one")
 	case request.Retention != nil && request.Retention.Period < 0:
 		return errors.New("the retention is negative")
 	case request.Mark != nil && (request.Mark.Run == 0 || !request.Mark.Step.Known()):

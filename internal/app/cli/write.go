@@ -54,10 +54,9 @@ func writeCommand() *cobra.Command {
 		if parser.IgnoredTags, err = c.IgnoredTags(cmd.Context()); err != nil {
 			return fmt.Errorf("nothing was saved, since the ignored tags cannot be read: %w", err)
 		}
-		ignoredTags := setting.NewCacheOf(parser.IgnoredTags, c.IgnoredTags)
 
 		l := newLoader(cmd.Context(), c)
-		err = writeLines(l, &parser, ignoredTags, transform.NewReader(in, unicode.BOMOverride(transform.Nop)))
+		err = writeLines(l, &parser, transform.NewReader(in, unicode.BOMOverride(transform.Nop)))
 		err = l.end(err)
 		if parser.Refused.Count > 0 {
 			sayf(cmd.ErrOrStderr(), "%s", parser.Refused.Describe(parser.Refused.Count, "\n"))
@@ -76,7 +75,7 @@ func writeCommand() *cobra.Command {
 }
 
 // writeLines sends large batches while input is plentiful, and whatever it has when input pauses.
-func writeLines(l *loader, parser *lineproto.Parser, ignoredTags *setting.Cache[[]string], in io.Reader) error {
+func writeLines(l *loader, parser *lineproto.Parser, in io.Reader) error {
 	ctx, cancel := context.WithCancel(l.ctx)
 	defer cancel()
 	pieces := make(chan piece, readAhead)
@@ -84,16 +83,20 @@ func writeLines(l *loader, parser *lineproto.Parser, ignoredTags *setting.Cache[
 	var unparsed []byte
 	// heldSince is when unparsed began to hold a line end.
 	var heldSince time.Time
+	tagsAsOf := time.Now()
 	for {
 		next, err := nextPiece(l, pieces, heldSince)
 		if err != nil {
 			return err
 		}
-		tags, err := ignoredTags.Get(ctx, setting.MaxAge)
-		if err != nil {
-			return err
+		if now := time.Now(); now.Sub(tagsAsOf) > setting.MaxAge && len(unparsed)+len(next.text) > 0 {
+			tags, err := l.client.IgnoredTags(ctx)
+			if err != nil {
+				return fmt.Errorf("the ignored tags cannot be read: %w", err)
+			}
+			parser.Ignore(tags)
+			tagsAsOf = now
 		}
-		parser.Ignore(tags)
 		// A clock that is set back must not date a line before, or on, an earlier one unnoticed.
 		if next.at.UnixNano() > parser.Now.UnixNano() || parser.Now.IsZero() {
 			parser.Now = next.at

@@ -57,8 +57,8 @@ type API struct {
 	unread *pool
 	// info is cached once the node belongs to a cluster, as the tag names never change.
 	info        atomic.Pointer[client.Info]
-	buckets     *setting.Cache[client.Buckets]
-	ignoredTags *setting.Cache[[]string]
+	buckets     *setting.Cache[setting.Versioned[client.Buckets]]
+	ignoredTags *setting.Cache[setting.Versioned[[]string]]
 	refusals    *refusals
 	running     *running
 	doors       [flow.Handshake]*admission.Door
@@ -82,8 +82,8 @@ func newAPI(config Config, l limits) *API {
 		lane:        config.Client.Lane,
 		query:       func(ctx context.Context, q client.Query) export.Rows { return config.Client.Query(ctx, q) },
 		save:        config.Client.WriteBatch,
-		buckets:     setting.NewCache(func(ctx context.Context) (client.Buckets, error) { return config.Client.BucketsInForce(ctx) }),
-		ignoredTags: setting.NewCache(func(ctx context.Context) ([]string, error) { return config.Client.IgnoredTagsInForce(ctx) }),
+		buckets:     config.Client.BucketsCache(),
+		ignoredTags: config.Client.IgnoredTagsCache(),
 		refusals:    newRefusals(config), running: newRunning(config.Logger),
 	}
 	for class := range flow.Handshake {

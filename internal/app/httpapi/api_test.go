@@ -34,12 +34,12 @@ type gateway struct {
 
 func newGateway(t *testing.T, l limits, script func(*API)) *gateway {
 	g := &gateway{t: t}
-	g.API = newAPI(Config{Ready: func() bool { return false }, Metrics: prometheus.NewRegistry(), Logger: slog.New(slog.DiscardHandler)}, l)
+	g.API = newAPI(Config{Client: new(client.Client), Ready: func() bool { return false }, Metrics: prometheus.NewRegistry(), Logger: slog.New(slog.DiscardHandler)}, l)
 	g.info.Store(&client.Info{Cluster: "test", FeederTag: "feeder", MeterTag: "meter"})
-	g.buckets = setting.NewCache(func(context.Context) (client.Buckets, error) {
-		return client.Buckets{Names: []string{"", "b", "d", "raw", "telegraf"}, AllOrgs: true}, nil
+	g.buckets = setting.NewCache(func(context.Context) (setting.Versioned[client.Buckets], error) {
+		return setting.Versioned[client.Buckets]{Value: client.Buckets{Names: []string{"", "b", "d", "raw", "telegraf"}, AllOrgs: true}}, nil
 	})
-	g.ignoredTags = setting.NewCache(func(context.Context) ([]string, error) { return nil, nil })
+	g.ignoredTags = setting.NewCache(func(context.Context) (none setting.Versioned[[]string], _ error) { return none, nil })
 	g.save = func(_ context.Context, b *client.Batch) error { g.saved.Add(int64(b.Len())); return nil }
 	g.lane = func(*client.Query) uint64 { return 0 }
 	if script != nil {

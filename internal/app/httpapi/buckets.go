@@ -66,7 +66,7 @@ func errNotListed(kind, name string, accepted []string, arguments string) error 
 
 // bucketsFor offers the source to a cluster that has yet to take one. Only a source whose bucket is accepted offers its org.
 func (a *API) bucketsFor(ctx context.Context, from source) (client.Buckets, error) {
-	accepted, err := a.buckets.Get(ctx, setting.MaxAge)
+	accepted, err := a.bucketsWithin(ctx, setting.MaxAge)
 	if err != nil || from.check(accepted) == nil {
 		return accepted, err
 	}
@@ -74,9 +74,9 @@ func (a *API) bucketsFor(ctx context.Context, from source) (client.Buckets, erro
 		if offerErr != nil {
 			return accepted, offerErr
 		}
-		return a.buckets.Get(ctx, 0)
+		return a.bucketsWithin(ctx, 0)
 	}
-	accepted, err = a.buckets.Get(ctx, refusedBucketMaxAge)
+	accepted, err = a.bucketsWithin(ctx, refusedBucketMaxAge)
 	if err == nil && accepted.First && !accepted.Accepts(from.buckets[0]) {
 		accepted, err = afterOffer(a.config.Client.OfferBucket(ctx, from.buckets[0]))
 	}
@@ -84,6 +84,11 @@ func (a *API) bucketsFor(ctx context.Context, from source) (client.Buckets, erro
 		accepted, err = afterOffer(a.config.Client.OfferOrg(ctx, from.org))
 	}
 	return accepted, err
+}
+
+func (a *API) bucketsWithin(ctx context.Context, maxAge time.Duration) (client.Buckets, error) {
+	accepted, err := a.buckets.Get(ctx, maxAge)
+	return accepted.Value, err
 }
 
 func (a *API) getBuckets(w http.ResponseWriter, r *http.Request) {

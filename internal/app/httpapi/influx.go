@@ -75,7 +75,7 @@ func (a *API) influxQuery(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	name := match[1] + strings.NewReplacer(`\"`, `"`, `\\`, `\`).Replace(match[2])
-	if accepted, err := a.buckets.Get(r.Context(), refusedBucketMaxAge); err != nil {
+	if accepted, err := a.bucketsWithin(r.Context(), refusedBucketMaxAge); err != nil {
 		unavailable(w, err)
 		return
 	} else if !accepted.First && !accepted.Accepts(name) {
@@ -87,7 +87,7 @@ func (a *API) influxQuery(w http.ResponseWriter, r *http.Request) {
 
 // listDatabases gives the accepted buckets. It has its one series even if there are none, as InfluxDB's has.
 func (a *API) listDatabases(w http.ResponseWriter, r *http.Request) {
-	accepted, err := a.buckets.Get(r.Context(), refusedBucketMaxAge)
+	accepted, err := a.bucketsWithin(r.Context(), refusedBucketMaxAge)
 	if err != nil {
 		unavailable(w, err)
 		return

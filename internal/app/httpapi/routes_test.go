@@ -42,7 +42,7 @@ func TestATokenAtItsLimitIsRefusedAtEveryRoute(t *testing.T) {
 	must(err)
 
 	// It has no client, so a handler that goes on to the cluster panics.
-	a := New(Config{Guard: guard, Ready: func() bool { return true }, Metrics: prometheus.NewRegistry(), Logger: slog.New(slog.DiscardHandler)})
+	a := New(Config{Client: new(client.Client), Guard: guard, Ready: func() bool { return true }, Metrics: prometheus.NewRegistry(), Logger: slog.New(slog.DiscardHandler)})
 	a.AddSQL()
 	a.lane = func(*client.Query) uint64 { return 0 }
 	parameters := map[string]string{"/v1/points": "all=true", "/v1/changes": "all=true", "/v1/summary": "all=true&every=1h", "/v1/channels": "meter=1"}

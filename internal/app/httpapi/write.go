@@ -244,7 +244,7 @@ func (a *API) tagsToIgnore(ctx context.Context, deadline time.Time) ([]string, e
 	if err != nil {
 		return nil, fmt.Errorf("the list of ignored tags cannot be read: %w", err)
 	}
-	return tags, nil
+	return tags.Value, nil
 }
 
 func (a *API) clusterInfo(ctx context.Context, deadline time.Time) (*client.Info, error) {

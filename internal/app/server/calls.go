@@ -96,8 +96,12 @@ func (r *runner) control(ctx context.Context, method uint8, data []byte) (msgp.M
 			deliver(new(protocol.Fault))
 		}
 	case protocol.MethodTicket, protocol.MethodDelete, protocol.MethodRetain, protocol.MethodMark, protocol.MethodYield, protocol.MethodJoin,
-		protocol.MethodRaiseEra, protocol.MethodCloseListing:
+		protocol.MethodRaiseEra, protocol.MethodCloseListing, protocol.MethodCopySetting:
 		return r.erase(ctx, method, data)
+	case protocol.MethodSettings:
+		run = func(now time.Duration, deliver func(msgp.Marshaler)) {
+			n.Seats.TellSettings(now, func(reply protocol.SettingsReply) { deliver(&reply) })
+		}
 	case protocol.MethodUpgrade:
 		raise := new(protocol.UpgradeRequest)
 		request, run = raise, func(_ time.Duration, deliver func(msgp.Marshaler)) { deliver(new(n.FinishUpgrade(raise))) }

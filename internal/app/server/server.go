@@ -87,7 +87,7 @@ type server struct {
 	security    transport.Security
 	gateway     *client.Client
 	gatherer    *gather.Gatherer
-	ignoredTags *setting.Cache[[]string]
+	ignoredTags *setting.Cache[setting.Versioned[[]string]]
 	// reach is what any client of this node needs.
 	reach     client.Config
 	mesh      *transport.Mesh
@@ -148,7 +148,7 @@ func Run(ctx context.Context, config Config) error {
 	s := &server{Config: config, reach: reach, gateway: gateway, disk: disk, member: member, guard: guard, security: security, pool: transport.NewPool(security), gate: admission.NewGate(), diskGate: admission.NewDisk()}
 	defer s.pool.Close()
 	s.gatherer = gateway.NewGatherer(s.Memory.Gathered())
-	s.ignoredTags = setting.NewCache(gateway.IgnoredTagsInForce)
+	s.ignoredTags = gateway.IgnoredTagsCache()
 	s.gatherer.OnReturn = func(why string) { s.metrics.returned.WithLabelValues(why).Inc() }
 	s.gatherer.IsCutOff = func() bool { return !s.ready() || s.sidelined.Load() }
 	if config.WrapDisk != nil {

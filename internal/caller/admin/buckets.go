@@ -59,17 +59,24 @@ func sortedSet(names []string) []string {
 }
 
 // Buckets returns the names that are accepted now. With the admin right, no change that had failed by then takes effect afterwards.
-func (c *Client) Buckets(ctx context.Context) (Buckets, error) { return c.buckets(ctx, settled) }
+func (c *Client) Buckets(ctx context.Context) (Buckets, error) {
+	b, err := c.buckets(ctx, settled)
+	return b.Value, err
+}
 
-// BucketsInForce is for nodes, and no part of the public interface. It leaves alone a change that is under way.
-func (c *Client) BucketsInForce(ctx context.Context) (Buckets, error) {
+// bucketsInForce leaves alone a change that is under way.
+func (c *Client) bucketsInForce(ctx context.Context) (setting.Versioned[Buckets], error) {
 	return c.buckets(ctx, setting.Get)
 }
 
-func (c *Client) buckets(ctx context.Context, read remote.SettingReader) (Buckets, error) {
+func (c *Client) buckets(ctx context.Context, read remote.SettingReader) (setting.Versioned[Buckets], error) {
 	ctx, cancel := c.remote.Bounded(ctx)
 	defer cancel()
-	b, err := c.listedBuckets(ctx, read)
+	state, err := read(ctx, c.remote.Setting(bucketsSetting))
+	if err != nil {
+		return setting.Versioned[Buckets]{}, err
+	}
+	b, err := c.bucketsIn(ctx, state)
 	if err == nil && b.FirstOrg {
 		var first setting.State
 		if first, err = setting.Get(ctx, c.remote.Setting(firstOrgSetting)); err == nil && first.IsSet {
@@ -78,18 +85,10 @@ func (c *Client) buckets(ctx context.Context, read remote.SettingReader) (Bucket
 		b.FirstOrg = first.Open()
 	}
 	b.Names = sortedSet(b.Names)
-	return b, err
+	return setting.Versioned[Buckets]{Version: state.Version, Value: b}, err
 }
 
-// listedBuckets is Buckets without the first org.
-func (c *Client) listedBuckets(ctx context.Context, read remote.SettingReader) (Buckets, error) {
-	state, err := read(ctx, c.remote.Setting(bucketsSetting))
-	if err != nil {
-		return Buckets{}, err
-	}
-	return c.bucketsIn(ctx, state)
-}
-
+// bucketsIn leaves out the first org.
 func (c *Client) bucketsIn(ctx context.Context, state setting.State) (b Buckets, err error) {
 	if state.IsSet {
 		if err = json.Unmarshal([]byte(state.Value), &b); err == nil && b.First {
@@ -120,21 +119,25 @@ func (c *Client) foundingBuckets(ctx context.Context) (Buckets, error) {
 }
 
 // SetBuckets replaces the accepted names, and needs the admin right. Nodes follow within five seconds.
-// With no names, only writes that give none are accepted.
+// With no names, only writes that give none are accepted. It needs every range. After ErrUnknown it is safe to call it again.
 func (c *Client) SetBuckets(ctx context.Context, b Buckets) error {
 	if err := b.checkAsList(); err != nil {
 		return err
 	}
-	ctx, cancel := c.remote.Bounded(ctx)
+	bounded, cancel := c.remote.Bounded(ctx)
 	defer cancel()
 	log := c.remote.Setting(bucketsSetting)
-	return setting.Change(ctx, log, func(read setting.State) error {
-		value, err := c.bucketsAfter(ctx, read, b)
+	err := setting.Change(bounded, log, func(read setting.State) error {
+		value, err := c.bucketsAfter(bounded, read, b)
 		if err != nil {
 			return err
 		}
-		return setting.Replace(ctx, log, read, value)
+		return setting.Replace(bounded, log, read, value)
 	})
+	if err != nil {
+		return err
+	}
+	return c.spreadBuckets(ctx)
 }
 
 func (b Buckets) checkAsList() error {
@@ -203,7 +206,8 @@ func (c *Client) OfferOrg(ctx context.Context, org string) error {
 
 // bucketsToBackUp returns the list as a setting that needs nothing else of this cluster, or "" if it has yet to take a name.
 func (c *Client) bucketsToBackUp(ctx context.Context) (string, error) {
-	b, err := c.BucketsInForce(ctx)
+	read, err := c.bucketsInForce(ctx)
+	b := read.Value
 	if err != nil || len(b.Names) == 0 && !b.All {
 		return "", err
 	}

@@ -97,8 +97,13 @@ func (c *Client) declareAfter(ctx context.Context, read setting.State, change de
 	}
 	bounded, cancel := c.remote.Bounded(ctx)
 	defer cancel()
-	if err := replace(bounded, c.remote.Setting(remote.DeclarationsSetting), read, value); err != nil || !change.BearsOnIDs() {
+	if err := replace(bounded, c.remote.Setting(remote.DeclarationsSetting), read, value); err != nil {
 		return err
+	}
+	if change.IgnoredTags != nil {
+		return c.spreadIgnoredTags(ctx)
+	} else if !change.BearsOnIDs() {
+		return nil
 	}
 	ids, err := c.spreadIDs(ctx)
 	if err != nil {

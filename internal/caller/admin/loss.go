@@ -132,6 +132,9 @@ func (c *Client) Resent(ctx context.Context, ranges ...string) error {
 	if chosen, err = c.dropCopiesUnder(ctx, chosen, nodes, last); err != nil {
 		return err
 	}
+	if err := persist(ctx, func() error { return c.copyAgain(ctx, chosen) }); err != nil {
+		return err
+	}
 	if now, err := c.partialRestores(ctx); err != nil || now != partials {
 		return cmp.Or(err, errPartialMeanwhile)
 	}

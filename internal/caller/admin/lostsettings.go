@@ -79,6 +79,9 @@ func (c *Client) mendSettings(ctx context.Context, marks []protocol.Loss, earlie
 			}
 		}
 	}
+	if err := c.outrankCopies(ctx); err != nil {
+		return err
+	}
 	// A line that was saved by an earlier list of ignored tags would split its series for good.
 	if err := c.doubtDeclarations(ctx, declared.Change{Unsure: new(true), Backup: declared.LostTags}); err != nil {
 		return err

@@ -147,9 +147,12 @@ func (c *Client) PrepareBuckets(ctx context.Context, b Buckets) (Prepared, error
 		return Prepared{}, err
 	}
 	return Prepared{Fence: fenceOf(fmt.Sprint("accept ", value, state.Claimed), nil), Settled: !state.Changing, do: func(ctx context.Context) error {
-		ctx, cancel := c.remote.Bounded(ctx)
+		bounded, cancel := c.remote.Bounded(ctx)
 		defer cancel()
-		return replaceOnce(ctx, log, state, value)
+		if err := replaceOnce(bounded, log, state, value); err != nil {
+			return err
+		}
+		return c.spreadBuckets(ctx)
 	}}, nil
 }
 

@@ -84,6 +84,12 @@ func (r *restore) giveRules(ctx context.Context) (restoring.Marks, error) {
 			buckets, err = r.bucketsSetting(ctx)
 		}
 	}
+	if err == nil && (r.owes.buckets || r.owes.pause) {
+		err = r.client.spreadBuckets(ctx)
+	}
+	if err == nil && (r.owes.tags || r.owes.pause) {
+		err = r.client.spreadIgnoredTags(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}

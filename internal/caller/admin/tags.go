@@ -20,15 +20,24 @@ import (
 
 // DeclareIgnoredTags replaces the list of the tags that line protocol leaves out of channels. Nodes follow within five seconds.
 // It fails with ErrInvalid if a stored channel has one that is new to the list, since its series would be split.
+// It needs every range. After ErrUnknown it is safe to call it again.
 func (c *Client) DeclareIgnoredTags(ctx context.Context, tags []string) error {
 	return c.declare(ctx, declared.Ignoring(tags))
 }
 
-// IgnoredTags is for those who parse lines, and needs the write right. While the settings' range is down, it gives those that a node last read.
+// IgnoredTags is for those who parse lines, and needs the write right. It needs the settings' range, or any range of points.
 // While they include "(lost)", an accepted loss may have taken some, and no line with further tags should be saved.
-func (c *Client) IgnoredTags(ctx context.Context) ([]string, error) {
+func (c *Client) IgnoredTags(ctx context.Context) (tags []string, err error) {
 	ctx, cancel := c.remote.Bounded(ctx)
 	defer cancel()
+	err = keepAsking(ctx, func() (err error) {
+		tags, err = c.askForIgnoredTags(ctx)
+		return err
+	})
+	return tags, err
+}
+
+func (c *Client) askForIgnoredTags(ctx context.Context) ([]string, error) {
 	if _, err := c.remote.HelloOfMember(ctx); err != nil {
 		return nil, err
 	}
@@ -43,14 +52,14 @@ func (c *Client) IgnoredTags(ctx context.Context) ([]string, error) {
 	return tags, err
 }
 
-// IgnoredTagsInForce is for nodes, and no part of the public interface. It leaves alone a change that is under way.
-func (c *Client) IgnoredTagsInForce(ctx context.Context) ([]string, error) {
+// ignoredTagsInForce leaves alone a change that is under way.
+func (c *Client) ignoredTagsInForce(ctx context.Context) (setting.Versioned[[]string], error) {
 	facts, err := c.remote.DeclarationsBy(ctx, setting.Get)
 	if errors.Is(err, remote.ErrSettingsMarked) {
 		facts, err = c.markedDeclarations(ctx)
 		facts.TagsLost = true
 	}
-	return facts.TagsInForce(), err
+	return setting.Versioned[[]string]{Version: facts.Version, Value: facts.TagsInForce()}, err
 }
 
 // requireIgnorable takes the state before the change.

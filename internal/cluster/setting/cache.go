@@ -2,42 +2,50 @@ package setting
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 )
 
 const (
-	// MaxAge is how soon a node follows a change that it can read.
+	// MaxAge is how soon a node follows a change.
 	MaxAge = readEvery + readPatience
 
 	readEvery    = 3 * time.Second
 	readPatience = 2 * time.Second
 )
 
-// Cache is one node's copy of a setting. However many ask, it has one read
-// under way at most, and it keeps the last value while reads fail.
+// Versioned is a value, with the Version of the setting that it comes from.
+type Versioned[T any] struct {
+	Version int64
+	Value   T
+}
+
+// Cache is one node's copy of a setting. However many ask, it has one refresh under way at most.
 type Cache[T any] struct {
-	read func(context.Context) (T, error)
+	read   func(context.Context) (T, error)
+	orElse func(ctx context.Context, last T) (T, error)
 
 	mu    sync.Mutex
 	value T
-	known bool
-	err   error
-	// tried is when the last read that has ended began.
+	// asOf is a time at which the value was in force, or zero if there is none yet.
+	asOf time.Time
+	// tried is when the last refresh that has ended began, and err is its outcome.
 	tried time.Time
-	// done, unless nil, is closed when the read under way has ended.
+	err   error
+	// done, unless nil, is closed when the refresh under way has ended.
 	done chan struct{}
 }
 
 // NewCache returns a cache that reads nothing until it is asked.
-func NewCache[T any](read func(context.Context) (T, error)) *Cache[T] { return &Cache[T]{read: read} }
+func NewCache[T any](read func(context.Context) (T, error)) *Cache[T] { return NewCacheOr(read, nil) }
 
-// NewCacheOf returns one that begins with a value which has just been read.
-func NewCacheOf[T any](value T, read func(context.Context) (T, error)) *Cache[T] {
-	return &Cache[T]{read: read, value: value, known: true, tried: time.Now()}
+// NewCacheOr returns one that, when a read fails, has orElse bring the last value up to date.
+func NewCacheOr[T any](read func(context.Context) (T, error), orElse func(ctx context.Context, last T) (T, error)) *Cache[T] {
+	return &Cache[T]{read: read, orElse: orElse}
 }
 
-// KeepCurrent reads until ctx ends, so that what an outage leaves the node with is recent, and callers seldom wait.
+// KeepCurrent reads until ctx ends, so that callers seldom wait.
 func (c *Cache[T]) KeepCurrent(ctx context.Context) {
 	tick := time.NewTicker(readEvery)
 	defer tick.Stop()
@@ -50,41 +58,55 @@ func (c *Cache[T]) KeepCurrent(ctx context.Context) {
 	}
 }
 
-// Get returns the value as it was at most maxAge ago or, if a read as recent as that has failed, the last that was read.
-func (c *Cache[T]) Get(ctx context.Context, maxAge time.Duration) (value T, err error) {
+// Get returns the value as it was at most maxAge ago, and never an older one. It fails if a refresh that began after the call has.
+func (c *Cache[T]) Get(ctx context.Context, maxAge time.Duration) (none T, err error) {
 	asked := time.Now()
 	c.mu.Lock()
-	for c.tried.Before(asked.Add(-maxAge)) || !c.known && c.tried.Before(asked) {
+	for c.asOf.Before(asked.Add(-maxAge)) {
+		failure := c.err
+		if !c.tried.Before(asked) {
+			c.mu.Unlock()
+			return none, failure
+		}
 		if c.done == nil {
 			c.done = make(chan struct{})
-			go c.refresh(context.WithoutCancel(ctx))
+			go c.refresh(context.WithoutCancel(ctx), c.value, !c.asOf.IsZero())
 		}
 		done := c.done
 		c.mu.Unlock()
 		select {
 		case <-done:
 		case <-ctx.Done():
-			return value, ctx.Err()
+			if failure != nil {
+				return none, fmt.Errorf("%w: %w", ctx.Err(), failure)
+			}
+			return none, ctx.Err()
 		}
 		c.mu.Lock()
 	}
 	defer c.mu.Unlock()
-	if !c.known {
-		return value, c.err
-	}
 	return c.value, nil
 }
 
-func (c *Cache[T]) refresh(ctx context.Context) {
+func (c *Cache[T]) refresh(ctx context.Context, last T, known bool) {
 	began := time.Now()
-	ctx, cancel := context.WithTimeout(ctx, readPatience)
-	defer cancel()
-	value, err := c.read(ctx)
+	asOf := began
+	value, err := patiently(ctx, c.read)
+	if err != nil && known && c.orElse != nil {
+		asOf = time.Now()
+		value, err = patiently(ctx, func(ctx context.Context) (T, error) { return c.orElse(ctx, last) })
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.tried, c.err = began, err; err == nil {
-		c.value, c.known = value, true
+		c.value, c.asOf = value, asOf
 	}
 	close(c.done)
 	c.done = nil
+}
+
+func patiently[T any](ctx context.Context, read func(context.Context) (T, error)) (T, error) {
+	ctx, cancel := context.WithTimeout(ctx, readPatience)
+	defer cancel()
+	return read(ctx)
 }

@@ -82,18 +82,20 @@ func TestAnAbandonedProposalIsFinishedByTheNext(t *testing.T) {
 	}
 }
 
+func unchanged(_ context.Context, last int64) (int64, error) { return last, nil }
+
 func TestCacheReadsByTheClockAndOutlastsAnOutage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var reads atomic.Int64
 		var down atomic.Bool
-		cache := NewCache(func(ctx context.Context) (int64, error) {
+		cache := NewCacheOr(func(ctx context.Context) (int64, error) {
 			if down.Load() {
 				<-ctx.Done()
 				return 0, ctx.Err()
 			}
 			time.Sleep(time.Millisecond)
 			return reads.Add(1), nil
-		})
+		}, unchanged)
 		down.Store(true)
 		if _, err := cache.Get(t.Context(), time.Second); err == nil {
 			t.Error("a value that was never read")
@@ -134,13 +136,13 @@ func TestCacheGivesNoOldValueThatItCouldHaveReadAgain(t *testing.T) {
 	}{"an idle node meets an outage": {true, time.Hour}, "a paused node meets a hiccup": {false, time.Second}} {
 		synctest.Test(t, func(t *testing.T) {
 			var stored, lag atomic.Int64
-			cache := NewCache(func(ctx context.Context) (int64, error) {
+			cache := NewCacheOr(func(ctx context.Context) (int64, error) {
 				select {
 				case <-time.After(time.Duration(lag.Load())):
 				case <-ctx.Done():
 				}
 				return stored.Load(), ctx.Err()
-			})
+			}, unchanged)
 			if c.kept {
 				go cache.KeepCurrent(t.Context())
 			}
@@ -154,4 +156,33 @@ func TestCacheGivesNoOldValueThatItCouldHaveReadAgain(t *testing.T) {
 			t.Cleanup(func() { time.Sleep(readPatience) })
 		})
 	}
+}
+
+func TestCacheGivesNoValueThatNothingHasConfirmed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var stored atomic.Int64
+		var cutOff atomic.Bool
+		read := func(ctx context.Context) (int64, error) {
+			if cutOff.Load() {
+				<-ctx.Done()
+			}
+			return stored.Load(), ctx.Err()
+		}
+		cache := NewCacheOr(read, func(ctx context.Context, _ int64) (int64, error) { return read(ctx) })
+		go cache.KeepCurrent(t.Context())
+		synctest.Wait()
+		cutOff.Store(true)
+		stored.Store(1)
+		time.Sleep(MaxAge)
+		for range 10 {
+			time.Sleep(700 * time.Millisecond)
+			if value, err := cache.Get(t.Context(), MaxAge); err == nil {
+				t.Fatalf("while cut off: %d", value)
+			}
+		}
+		cutOff.Store(false)
+		if value, err := cache.Get(t.Context(), MaxAge); value != 1 || err != nil {
+			t.Errorf("afterwards: %d, %v", value, err)
+		}
+	})
 }

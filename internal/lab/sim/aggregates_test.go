@@ -178,9 +178,9 @@ func TestIgnoredTagsFollowTheirDeclarationsThroughFaults(t *testing.T) {
 				for _, act := range slices.Repeat([]func(){writeOrDelete, declare}, 12) {
 					act()
 					o.do("read", func(ctx context.Context) error {
-						got, err := o.client.IgnoredTagsInForce(ctx)
-						if err == nil && !slices.Equal(got, ignored) {
-							return route.Invalid(fmt.Errorf("the tags in force are %v, and not %v", got, ignored))
+						got, err := o.client.IgnoredTagsCache().Get(ctx, 0)
+						if err == nil && !slices.Equal(got.Value, ignored) {
+							return route.Invalid(fmt.Errorf("the tags in force are %v, and not %v", got.Value, ignored))
 						}
 						return err
 					})

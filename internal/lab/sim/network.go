@@ -256,8 +256,12 @@ func (m *machine) serve(x *exchange) {
 		}
 		m.stream(x, frames, w.shape.slowFlush/4)
 	case protocol.MethodTicket, protocol.MethodDelete, protocol.MethodRetain, protocol.MethodMark, protocol.MethodYield, protocol.MethodJoin,
-		protocol.MethodRaiseEra, protocol.MethodCloseListing:
+		protocol.MethodRaiseEra, protocol.MethodCloseListing, protocol.MethodCopySetting:
 		m.takeErase(x)
+	case protocol.MethodSettings:
+		m.post(node.Control, 0, func() {
+			n.Seats.TellSettings(m.clock(), func(reply protocol.SettingsReply) { x.answer(&reply) })
+		})
 	default:
 		panic(fmt.Sprint("unexpected call ", x.method))
 	}

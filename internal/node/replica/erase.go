@@ -12,7 +12,7 @@ import (
 	"meterline/internal/wire/protocol"
 )
 
-// erasing is the one change of retention or restore's mark that a leader has proposed and not yet applied.
+// erasing is the one change of retention, copy of a setting or restore's mark that a leader has proposed and not yet applied.
 type erasing struct {
 	proposal uint64
 	request  *protocol.EraseRequest
@@ -70,6 +70,11 @@ func (s *seat) judgeErase(request *protocol.EraseRequest) (_ protocol.WriteResul
 	case request.Retention != nil:
 		horizon, settled := s.retention().Judge(*request.Retention)
 		return protocol.WriteResult{Index: s.state.Stamp(), Horizon: horizon}, settled
+	case !request.Setting.IsZero():
+		if setting, _ := request.Setting.Get(); !s.state.HoldsSetting(setting) {
+			return protocol.WriteResult{Fault: s.fault(protocol.Unknown, "it has yet to take the setting")}, false
+		}
+		return protocol.WriteResult{Index: s.state.Stamp()}, true
 	case request.Mark != nil:
 		return s.judgeStep(request)
 	case request.Deletes() && !request.Drop:
@@ -87,6 +92,8 @@ func (s *seat) proposeErase(request *protocol.EraseRequest, done func(protocol.W
 	change := &rangestate.Change{Action: rangestate.StepRestore, Number: s.indexOf(request.Since), Selections: selectionsOf(request), Order: request.Mark}
 	if request.Retention != nil {
 		change = s.retention().Change(*request.Retention, s.clocks())
+	} else if !request.Setting.IsZero() {
+		change = &rangestate.Change{Action: rangestate.CopySetting, Setting: request.Setting}
 	}
 	command := rangestate.Command{Proposal: s.host.Rand.Uint64() | 1, Change: change}
 	if change == nil || !s.proposeCommand(&command) {

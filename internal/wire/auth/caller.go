@@ -68,6 +68,7 @@ var adminActs = map[protocol.Method]string{
 	protocol.MethodCloseListing: "prepare-delete",
 	protocol.MethodDelete:       "delete",
 	protocol.MethodRetain:       "retention",
+	protocol.MethodCopySetting:  "setting",
 	protocol.MethodPurge:        "purge",
 	protocol.MethodBackup:       "backup",
 	protocol.MethodRestore:      "restore",

@@ -51,7 +51,7 @@ func (r Right) MayCall(method uint8) error {
 		return r.check(Any)
 	case protocol.MethodScan, protocol.MethodPin, protocol.MethodFollow, protocol.MethodStatus, protocol.MethodInspect, protocol.MethodRoster:
 		return r.check(Read)
-	case protocol.MethodWrite, protocol.MethodWave, protocol.MethodGather, protocol.MethodParcel, protocol.MethodHolders, protocol.MethodTags, protocol.MethodLookUp, protocol.MethodYield:
+	case protocol.MethodWrite, protocol.MethodWave, protocol.MethodGather, protocol.MethodParcel, protocol.MethodHolders, protocol.MethodTags, protocol.MethodSettings, protocol.MethodLookUp, protocol.MethodYield:
 		return r.check(Write)
 	case protocol.MethodInit, protocol.MethodLeave, protocol.MethodForget, protocol.MethodResent, protocol.MethodAside, protocol.MethodScrap, protocol.MethodUpgrade, protocol.MethodShutdown:
 		if r == Gateway {
@@ -59,7 +59,7 @@ func (r Right) MayCall(method uint8) error {
 		}
 		return r.check(Admin)
 	case protocol.MethodTicket, protocol.MethodDelete, protocol.MethodRetain, protocol.MethodPurge, protocol.MethodBackup, protocol.MethodRestore, protocol.MethodMark, protocol.MethodJoin,
-		protocol.MethodCloseListing:
+		protocol.MethodCloseListing, protocol.MethodCopySetting:
 		return r.check(Admin)
 	}
 	return r.check(Peer)

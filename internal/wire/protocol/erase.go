@@ -72,6 +72,8 @@ type EraseRequest struct {
 	RaisesEra format.Field[format.V7, Flag]
 	// ClosesListing is set for MethodCloseListing, whose spans pick ranges of the directory.
 	ClosesListing format.Field[format.V7, Flag]
+	// Setting is set for MethodCopySetting, whose spans pick ranges of points.
+	Setting format.Field[format.V7, cluster.SettingCopy]
 }
 
 // Flag is the value of a format.Field that need only be set.
@@ -124,7 +126,7 @@ const MaxHold = time.Second
 
 // Deletes reports whether the request is a delete, or asks for a ticket for one.
 func (r *EraseRequest) Deletes() bool {
-	return r.Retention == nil && r.Mark == nil && !r.OfTurns() && !r.OfFences()
+	return r.Retention == nil && r.Mark == nil && !r.OfTurns() && !r.OfFences() && r.Setting.IsZero()
 }
 
 // Selection returns what the request selects in one of its spans. A channel's exchanges go with it.
@@ -147,6 +149,8 @@ func (r *EraseRequest) Method() Method {
 		return MethodRaiseEra
 	case !r.ClosesListing.IsZero():
 		return MethodCloseListing
+	case !r.Setting.IsZero():
+		return MethodCopySetting
 	case r.Ticket == 0:
 		return MethodTicket
 	}

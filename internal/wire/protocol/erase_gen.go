@@ -915,10 +915,10 @@ type plainEraseRequest EraseRequest
 
 // MarshalMsg implements msgp.Marshaler
 func (z *EraseRequest) MarshalMsg(b []byte) ([]byte, error) {
-	if z.Dispute.IsZero() && z.Blind.IsZero() && z.Fresh.IsZero() && z.Watch.IsZero() && z.Watched.IsZero() && z.Onsets.IsZero() && z.RaisesEra.IsZero() && z.ClosesListing.IsZero() {
+	if z.Dispute.IsZero() && z.Blind.IsZero() && z.Fresh.IsZero() && z.Watch.IsZero() && z.Watched.IsZero() && z.Onsets.IsZero() && z.RaisesEra.IsZero() && z.ClosesListing.IsZero() && z.Setting.IsZero() {
 		return (*plainEraseRequest)(z).MarshalMsg(b)
 	}
-	return format.AppendExtended(b, (*plainEraseRequest)(z), format.SlotOf(&z.Dispute), format.SlotOf(&z.Blind), format.SlotOf(&z.Fresh), format.SlotOf(&z.Watch), format.SlotOf(&z.Watched), format.SlotOf(&z.Onsets), format.SlotOf(&z.RaisesEra), format.SlotOf(&z.ClosesListing))
+	return format.AppendExtended(b, (*plainEraseRequest)(z), format.SlotOf(&z.Dispute), format.SlotOf(&z.Blind), format.SlotOf(&z.Fresh), format.SlotOf(&z.Watch), format.SlotOf(&z.Watched), format.SlotOf(&z.Onsets), format.SlotOf(&z.RaisesEra), format.SlotOf(&z.ClosesListing), format.SlotOf(&z.Setting))
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
@@ -932,13 +932,14 @@ func (z *EraseRequest) UnmarshalMsg(b []byte) ([]byte, error) {
 	z.Onsets = unset.Onsets
 	z.RaisesEra = unset.RaisesEra
 	z.ClosesListing = unset.ClosesListing
+	z.Setting = unset.Setting
 	if !format.IsExtended(b) {
 		return (*plainEraseRequest)(z).UnmarshalMsg(b)
 	}
-	return format.ReadExtended(b, (*plainEraseRequest)(z), format.SlotOf(&z.Dispute), format.SlotOf(&z.Blind), format.SlotOf(&z.Fresh), format.SlotOf(&z.Watch), format.SlotOf(&z.Watched), format.SlotOf(&z.Onsets), format.SlotOf(&z.RaisesEra), format.SlotOf(&z.ClosesListing))
+	return format.ReadExtended(b, (*plainEraseRequest)(z), format.SlotOf(&z.Dispute), format.SlotOf(&z.Blind), format.SlotOf(&z.Fresh), format.SlotOf(&z.Watch), format.SlotOf(&z.Watched), format.SlotOf(&z.Onsets), format.SlotOf(&z.RaisesEra), format.SlotOf(&z.ClosesListing), format.SlotOf(&z.Setting))
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *EraseRequest) Msgsize() int {
-	return format.SizeExtended((*plainEraseRequest)(z), format.SlotOf(&z.Dispute), format.SlotOf(&z.Blind), format.SlotOf(&z.Fresh), format.SlotOf(&z.Watch), format.SlotOf(&z.Watched), format.SlotOf(&z.Onsets), format.SlotOf(&z.RaisesEra), format.SlotOf(&z.ClosesListing))
+	return format.SizeExtended((*plainEraseRequest)(z), format.SlotOf(&z.Dispute), format.SlotOf(&z.Blind), format.SlotOf(&z.Fresh), format.SlotOf(&z.Watch), format.SlotOf(&z.Watched), format.SlotOf(&z.Onsets), format.SlotOf(&z.RaisesEra), format.SlotOf(&z.ClosesListing), format.SlotOf(&z.Setting))
 }

@@ -51,6 +51,8 @@ const (
 	MethodTags                           // nothing: TagsReply. Since version 6.
 	MethodRaiseEra                       // EraseRequest: WriteResult. Since version 7.
 	MethodCloseListing                   // EraseRequest: WriteResult. Since version 7.
+	MethodCopySetting                    // EraseRequest: WriteResult. Since version 7.
+	MethodSettings                       // nothing: SettingsReply. Since version 7.
 )
 
 // Code says how a request ended. For a write, every code but OK and Unknown

@@ -12,6 +12,75 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *SettingsReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Fault"
+	o = append(o, 0x82, 0xa5, 0x46, 0x61, 0x75, 0x6c, 0x74)
+	o, err = z.Fault.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Fault")
+		return
+	}
+	// string "Copies"
+	o = append(o, 0xa6, 0x43, 0x6f, 0x70, 0x69, 0x65, 0x73)
+	o, err = z.Copies.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Copies")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SettingsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Fault":
+			bts, err = z.Fault.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fault")
+				return
+			}
+		case "Copies":
+			bts, err = z.Copies.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Copies")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *SettingsReply) Msgsize() (s int) {
+	s = 1 + 6 + z.Fault.Msgsize() + 7 + z.Copies.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *TagsReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2

@@ -194,6 +194,8 @@ func (s *State) change(c *Change) {
 		s.open(c)
 	case CloseListing:
 		s.closeListing()
+	case CopySetting:
+		s.copySetting(c)
 	case Checkpoint:
 		s.Checkpoint = s.Applied.Index
 	case RaiseFloor:
@@ -283,6 +285,9 @@ func (s *State) acceptLoss(c *Change) {
 	s.Lost, s.Whereabouts = s.Lost.Hull(c.Span), s.Whereabouts.Doubting(s.Stamp())
 	s.Turns = s.Turns.AfterLoss(s.Stamp())
 	s.Claims = nil // no change could outbid one whose entry is lost
+	if c.Span.Covers(d.Span) { // the same goes for a copy; the range gets others before its mark is lifted
+		s.Settings.Change(func(copies *cluster.SettingCopies) { *copies = nil })
+	}
 }
 
 func (s *State) removeSeat(standing cluster.Standing) {

@@ -120,12 +120,14 @@ const (
 	Open
 	// CloseListing closes the directory's fence. Since version 7.
 	CloseListing
+	// CopySetting keeps the copy in Setting, unless the range has a later one. Since version 7.
+	CopySetting
 
 	endOfActions
 )
 
 // addedIn has the version of each action that came after the first. No leader proposes one sooner.
-var addedIn = map[Action]format.Version{Unname: 5, Presplit: 6, RaiseEra: 7, Open: 7, CloseListing: 7}
+var addedIn = map[Action]format.Version{Unname: 5, Presplit: 6, RaiseEra: 7, Open: 7, CloseListing: 7, CopySetting: 7}
 
 // Since returns the version that a range must have logged before it takes the action.
 func (a Action) Since() format.Version { return max(addedIn[a], format.First) }
@@ -167,6 +169,7 @@ type Change struct {
 	Turns   *turns.Change
 	Plan    format.Field[format.V6, presplit.Plan]
 	Opening format.Field[format.V7, Opening]
+	Setting format.Field[format.V7, cluster.SettingCopy]
 }
 
 // Raises returns the version that a SetVersion names, and zero for any other command.

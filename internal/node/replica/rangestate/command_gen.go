@@ -706,10 +706,10 @@ type plainChange Change
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Change) MarshalMsg(b []byte) ([]byte, error) {
-	if z.Plan.IsZero() && z.Opening.IsZero() {
+	if z.Plan.IsZero() && z.Opening.IsZero() && z.Setting.IsZero() {
 		return (*plainChange)(z).MarshalMsg(b)
 	}
-	return format.AppendExtended(b, (*plainChange)(z), format.SlotOf(&z.Plan), format.SlotOf(&z.Opening))
+	return format.AppendExtended(b, (*plainChange)(z), format.SlotOf(&z.Plan), format.SlotOf(&z.Opening), format.SlotOf(&z.Setting))
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
@@ -717,15 +717,16 @@ func (z *Change) UnmarshalMsg(b []byte) ([]byte, error) {
 	var unset Change
 	z.Plan = unset.Plan
 	z.Opening = unset.Opening
+	z.Setting = unset.Setting
 	if !format.IsExtended(b) {
 		return (*plainChange)(z).UnmarshalMsg(b)
 	}
-	return format.ReadExtended(b, (*plainChange)(z), format.SlotOf(&z.Plan), format.SlotOf(&z.Opening))
+	return format.ReadExtended(b, (*plainChange)(z), format.SlotOf(&z.Plan), format.SlotOf(&z.Opening), format.SlotOf(&z.Setting))
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Change) Msgsize() int {
-	return format.SizeExtended((*plainChange)(z), format.SlotOf(&z.Plan), format.SlotOf(&z.Opening))
+	return format.SizeExtended((*plainChange)(z), format.SlotOf(&z.Plan), format.SlotOf(&z.Opening), format.SlotOf(&z.Setting))
 }
 
 type plainCommand Command

@@ -3,6 +3,7 @@ package rangestate
 import (
 	"slices"
 
+	"meterline/internal/cluster"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/keys"
@@ -65,4 +66,16 @@ func (s *State) noteClaims(w *Write) {
 			s.Claims = append(others, Claim{name, -version})
 		}
 	}
+}
+
+// HoldsSetting reports whether the range has a copy, or a later one.
+func (s *State) HoldsSetting(c cluster.SettingCopy) bool {
+	copies, _ := s.Settings.Get()
+	return copies.Of(c.Name).Version >= c.Version
+}
+
+func (s *State) copySetting(c *Change) {
+	copies, _ := s.Settings.Get()
+	later, _ := c.Setting.Get()
+	_ = s.Settings.Set(s, copies.With(later)) // no leader proposes it before version 7
 }

@@ -88,6 +88,8 @@ type State struct {
 	Presplit format.Field[format.V6, presplit.Plan]
 	// Fencing is read through Fences.
 	Fencing format.Field[format.V7, Fences]
+	// Settings are for nodes that cannot read the first range.
+	Settings format.Field[format.V7, cluster.SettingCopies]
 }
 
 // Genesis returns the first state of a founding range.

@@ -589,10 +589,10 @@ type plainState State
 
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) ([]byte, error) {
-	if z.Past.IsZero() && z.Presplit.IsZero() && z.Fencing.IsZero() {
+	if z.Past.IsZero() && z.Presplit.IsZero() && z.Fencing.IsZero() && z.Settings.IsZero() {
 		return (*plainState)(z).MarshalMsg(b)
 	}
-	return format.AppendExtended(b, (*plainState)(z), format.SlotOf(&z.Past), format.SlotOf(&z.Presplit), format.SlotOf(&z.Fencing))
+	return format.AppendExtended(b, (*plainState)(z), format.SlotOf(&z.Past), format.SlotOf(&z.Presplit), format.SlotOf(&z.Fencing), format.SlotOf(&z.Settings))
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
@@ -601,13 +601,14 @@ func (z *State) UnmarshalMsg(b []byte) ([]byte, error) {
 	z.Past = unset.Past
 	z.Presplit = unset.Presplit
 	z.Fencing = unset.Fencing
+	z.Settings = unset.Settings
 	if !format.IsExtended(b) {
 		return (*plainState)(z).UnmarshalMsg(b)
 	}
-	return format.ReadExtended(b, (*plainState)(z), format.SlotOf(&z.Past), format.SlotOf(&z.Presplit), format.SlotOf(&z.Fencing))
+	return format.ReadExtended(b, (*plainState)(z), format.SlotOf(&z.Past), format.SlotOf(&z.Presplit), format.SlotOf(&z.Fencing), format.SlotOf(&z.Settings))
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *State) Msgsize() int {
-	return format.SizeExtended((*plainState)(z), format.SlotOf(&z.Past), format.SlotOf(&z.Presplit), format.SlotOf(&z.Fencing))
+	return format.SizeExtended((*plainState)(z), format.SlotOf(&z.Past), format.SlotOf(&z.Presplit), format.SlotOf(&z.Fencing), format.SlotOf(&z.Settings))
 }

@@ -48,6 +48,8 @@ type Read struct {
 	Elsewhere bool
 	// Patient means that its sender has no other keeper left to try.
 	Patient bool
+	// OfState means that it reads no point, and so need not wait until the seat is Readable.
+	OfState bool
 	Arrived time.Duration
 	// Done is called once, with no fault if the check has passed.
 	Done func(protocol.Fault)
@@ -134,6 +136,9 @@ func (c *Checks) Advance(now time.Duration) {
 func (c *Checks) release() {
 	through, ok := c.seat.Readable()
 	if !ok {
+		c.dropRounds(func(r *round) {
+			c.end(&r.reads, protocol.Fault{}, func(read *Read) bool { return read.OfState && r.over && !through.Less(r.target) })
+		})
 		return
 	}
 	c.decided = slices.DeleteFunc(c.decided, func(r *round) bool {
