@@ -127,4 +127,5 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [Attributes](attributes.md) | How are meters' dated attributes stored, and how do keepers add up by them? |
 | | [Queries by attribute](queries-by-attribute.md) | How do `where` and `by` come to agree with the plain answer? |
 | | [Trying to break exchanges and pins](breaking-exchanges-and-pins.md) | What broke on real processes, and what held? |
+| | [Stale settings](stale-settings.md) | How does a node tell an outage of the settings from being cut off? |
 | | [Declarations](declarations.md) | Where do stated facts live, how does every query learn them, and what is left to guess? |
