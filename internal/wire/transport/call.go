@@ -100,7 +100,7 @@ func remoteError(h header, message []byte) error {
 	case kindExpired:
 		return notSent{context.DeadlineExceeded}
 	case kindStale:
-		return notSent{errors.New("the node has joined a cluster, or that has a new version, since this connection was made")}
+		return notSent{errors.New("the node has begun to stop, or joined a cluster, or that has a new version, since this connection was made")}
 	case kindTimedOut:
 		return context.DeadlineExceeded
 	}

@@ -21,7 +21,7 @@ const (
 	kindPing
 )
 
-// From the server. Every kind but kindData ends the call.
+// From the server. Every kind from kindLast to kindStale ends the call.
 const (
 	kindData kind = iota + 16
 	kindLast
@@ -34,6 +34,8 @@ const (
 	kindExpired
 	// kindStale asks for the call to be made again on a new connection.
 	kindStale
+	// kindFarewell belongs to no call. It asks the client to close the session once its calls have ended. Since version 7.
+	kindFarewell
 )
 
 const (

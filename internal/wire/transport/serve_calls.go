@@ -53,10 +53,15 @@ type callServer struct {
 }
 
 // serveCalls reads calls until the connection fails.
-func serveCalls(ctx context.Context, server *Server, conn *wire, access Access) {
+func serveCalls(ctx context.Context, server *Server, conn *wire, access Access, takesFarewell bool) {
 	c := &callServer{
 		server: server, access: access, frames: newFrameReader(conn),
 		out: outbox{wire: conn, total: &server.memory}, cancels: map[uint32]context.CancelFunc{}, open: map[uint32]*Reply{},
+	}
+	server.sessions.Add(1)
+	defer server.sessions.Add(-1)
+	if takesFarewell {
+		defer context.AfterFunc(server.ending, c.sayFarewell)()
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	// A batch ends with what has arrived, or at a size that keeps a flood from holding the core.
@@ -75,6 +80,11 @@ func serveCalls(ctx context.Context, server *Server, conn *wire, access Access) 
 	server.memory.Add(-c.reserved)
 	server.writeMemory.Add(-c.reservedByWrites)
 	c.closed = true
+}
+
+func (c *callServer) sayFarewell() {
+	_ = c.out.add(header{kind: kindFarewell}) // it fails only if the client has gone
+	c.out.Flush()
 }
 
 func (c *callServer) endBatch() {
@@ -110,7 +120,7 @@ func (c *callServer) serveFrame(ctx context.Context) error {
 }
 
 func (c *callServer) serveCall(ctx context.Context, h header) error {
-	if c.out.wire.stale() {
+	if c.out.wire.stale() || c.server.ending.Err() != nil {
 		return c.refuse(header{kind: kindStale, id: h.id}, "")
 	}
 	if err := c.access.MayCall(h.method); err != nil {

@@ -17,6 +17,7 @@ import (
 
 	"meterline/internal/base/admission"
 	"meterline/internal/base/flow"
+	"meterline/internal/base/format"
 )
 
 const (
@@ -24,6 +25,8 @@ const (
 	httpIdleTimeout    = 2 * time.Minute
 	// finishPatience is for requests to finish, and endingPatience for a reader to take the piece in hand, and the ending.
 	finishPatience, endingPatience = 3 * time.Second, 5 * time.Second
+	// farewellPatience is for clients to get their last answers, and hang up.
+	farewellPatience = time.Second
 )
 
 // ServerConfig says what a port serves. Whatever is nil is not offered.
@@ -63,6 +66,10 @@ type Server struct {
 	stop context.CancelFunc
 	// interrupt ends the contexts of HTTP requests.
 	interrupt context.CancelCauseFunc
+	// ending ends when no more calls are to be run. sessions counts those that are open.
+	ending      context.Context
+	refuseCalls context.CancelFunc
+	sessions    atomic.Int64
 
 	tickets     tickets
 	connections atomic.Int64
@@ -91,6 +98,7 @@ func NewServer(config ServerConfig) *Server {
 	s.shunned.bans, s.shunned.shortest = map[flooder]*ban{}, flow.Late
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.calls, s.dropCalls = context.WithCancel(s.ctx)
+	s.ending, s.refuseCalls = context.WithCancel(context.Background())
 	var requests context.Context
 	requests, s.interrupt = context.WithCancelCause(s.ctx)
 	s.http = &http.Server{
@@ -129,8 +137,9 @@ func (s *Server) Drain(ctx context.Context) error { return s.http.Shutdown(ctx) 
 // Interrupt cancels the HTTP requests that are running, which can then still write how they ended.
 func (s *Server) Interrupt(cause error) { s.interrupt(cause) }
 
-// Finish lets HTTP requests finish, and gives those that do not the time to say that they were cut short.
+// Finish lets HTTP requests finish, and gives those that do not the time to say that they were cut short. It then ends the sessions.
 func (s *Server) Finish(ctx context.Context, cause error) error {
+	defer s.endSessions(ctx)
 	for _, patience := range []time.Duration{finishPatience, endingPatience} {
 		within, cancel := context.WithTimeout(ctx, patience)
 		err := s.Drain(within)
@@ -140,6 +149,15 @@ func (s *Server) Finish(ctx context.Context, cause error) error {
 		s.Interrupt(cause)
 	}
 	return nil
+}
+
+// endSessions leaves it to the clients to hang up. If the server did, a write that was on its way would go unanswered, and so be in doubt.
+func (s *Server) endSessions(ctx context.Context) {
+	const pollEvery = 2 * time.Millisecond
+	s.refuseCalls()
+	for end := time.Now().Add(farewellPatience); s.sessions.Load() > 0 && ctx.Err() == nil && time.Now().Before(end); {
+		time.Sleep(pollEvery)
+	}
 }
 
 // Close breaks every connection, cancels running calls, and waits for Calls and Messages to return.
@@ -235,7 +253,7 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 				conn.socket.noticeVanishing() // or a machine that has lost power would hold up the upgrade for minutes
 				defer s.older.add(r.RemoteAddr, asked.Latest)()
 			}
-			serveCalls(ctx, s, conn, access)
+			serveCalls(ctx, s, conn, access, asked.Latest >= format.V7{}.Version())
 		})
 	}
 }

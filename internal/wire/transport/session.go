@@ -171,6 +171,13 @@ func (s *session) receive(frames frameReader) error {
 		if err != nil {
 			return err
 		}
+		if h.kind == kindFarewell {
+			s.mu.Lock()
+			s.retired = true
+			s.closeIfDone()
+			s.mu.Unlock()
+			continue
+		}
 		if h.kind < kindData || h.kind > kindStale {
 			return fmt.Errorf("unknown frame kind %d", h.kind)
 		}
