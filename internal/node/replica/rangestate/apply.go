@@ -284,7 +284,7 @@ func (s *State) acceptLoss(c *Change) {
 	s.LossAccepted, s.Salvager, s.Checkpoint = s.Applied.Index, 0, s.Applied.Index
 	s.Lost, s.Whereabouts = s.Lost.Hull(c.Span), s.Whereabouts.Doubting(s.Stamp())
 	s.Turns = s.Turns.AfterLoss(s.Stamp())
-	s.Claims = nil // no change could outbid one whose entry is lost
+	s.Claims = nil             // no change could outbid one whose entry is lost
 	if c.Span.Covers(d.Span) { // the same goes for a copy; the range gets others before its mark is lifted
 		s.Settings.Change(func(copies *cluster.SettingCopies) { *copies = nil })
 	}
