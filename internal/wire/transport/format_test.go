@@ -76,7 +76,7 @@ func FuzzServeCalls(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input []byte) {
 		server := NewServer(ServerConfig{Calls: echo, MaxCallMemory: 1 << 16})
 		conn := &scriptedConn{in: bytes.NewReader(input)}
-		serveCalls(context.Background(), server, newWire(&socket{Conn: conn}), fullAccess{})
+		serveCalls(context.Background(), server, newWire(&socket{Conn: conn}), fullAccess{}, true)
 		if held := server.memory.Load(); held != 0 {
 			t.Errorf("%d bytes are still reserved", held)
 		}

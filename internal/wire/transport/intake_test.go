@@ -36,7 +36,7 @@ func FuzzIntake(f *testing.F) {
 				t.Errorf("%q was handled", request)
 			}
 		}}})
-		serveCalls(context.Background(), server, newWire(&socket{Conn: &scriptedConn{in: bytes.NewReader(input)}}), fullAccess{})
+		serveCalls(context.Background(), server, newWire(&socket{Conn: &scriptedConn{in: bytes.NewReader(input)}}), fullAccess{}, true)
 		if held := server.memory.Load(); held != 0 {
 			t.Errorf("%d bytes are still reserved", held)
 		}
