@@ -66,7 +66,9 @@ func (c *Client) Buckets(ctx context.Context) (Buckets, error) {
 
 // bucketsInForce leaves alone a change that is under way.
 func (c *Client) bucketsInForce(ctx context.Context) (setting.Versioned[Buckets], error) {
-	return c.buckets(ctx, setting.Get)
+	ctx, cancel := c.remote.Bounded(ctx)
+	defer cancel()
+	return c.buckets(c.WithRulesOfLines(ctx), setting.Get)
 }
 
 func (c *Client) buckets(ctx context.Context, read remote.SettingReader) (setting.Versioned[Buckets], error) {

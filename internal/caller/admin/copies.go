@@ -34,21 +34,25 @@ func (c *Client) IgnoredTagsCache() *setting.Cache[setting.Versioned[[]string]] 
 	return setting.NewCacheOr(c.ignoredTagsInForce, orItsCopy[[]string](c, tagsCopy))
 }
 
-// orItsCopy returns a function that gives the later of a value and a range's copy.
-func orItsCopy[T any](c *Client, name string) func(context.Context, setting.Versioned[T]) (setting.Versioned[T], error) {
-	return func(ctx context.Context, last setting.Versioned[T]) (setting.Versioned[T], error) {
+// orItsCopy takes a range's copy, if that is the later.
+func orItsCopy[T any](c *Client, name string) setting.StandIn[setting.Versioned[T]] {
+	return func(ctx context.Context) (func(setting.Versioned[T]) setting.Versioned[T], error) {
 		var copies cluster.SettingCopies
 		err := keepAsking(ctx, func() (err error) {
 			copies, err = c.settingCopies(ctx)
 			return err
 		})
 		held := copies.Of(name)
-		if err != nil || held.Version <= last.Version {
-			return last, err
+		copied := setting.Versioned[T]{Version: held.Version}
+		if held.Version != 0 {
+			err = json.Unmarshal([]byte(held.Value), &copied.Value)
 		}
-		later := setting.Versioned[T]{Version: held.Version}
-		err = json.Unmarshal([]byte(held.Value), &later.Value)
-		return later, err
+		return func(last setting.Versioned[T]) setting.Versioned[T] {
+			if copied.Version > last.Version {
+				return copied
+			}
+			return last
+		}, err
 	}
 }
 

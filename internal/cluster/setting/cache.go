@@ -3,6 +3,7 @@ package setting
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"time"
 )
@@ -21,61 +22,79 @@ type Versioned[T any] struct {
 	Value   T
 }
 
-// Cache is one node's copy of a setting. However many ask, it has one refresh under way at most.
+// StandIn is asked when a read has failed. What it returns brings an earlier value up to date, and must not block.
+type StandIn[T any] func(context.Context) (update func(last T) T, err error)
+
+// Cache is one node's copy of a setting. However many ask, it has one read under way for them at most.
 type Cache[T any] struct {
-	read   func(context.Context) (T, error)
-	orElse func(ctx context.Context, last T) (T, error)
+	read    func(context.Context) (T, error)
+	standIn StandIn[T]
 
 	mu    sync.Mutex
 	value T
 	// asOf is a time at which the value was in force, or zero if there is none yet.
 	asOf time.Time
-	// tried is when the last refresh that has ended began, and err is its outcome.
+	// tried is when the latest renewal that has ended began, and err is its outcome.
 	tried time.Time
 	err   error
-	// done, unless nil, is closed when the refresh under way has ended.
-	done chan struct{}
+	// refreshing means that one is under way for those who ask. news is closed and replaced when any ends.
+	refreshing bool
+	news       chan struct{}
 }
 
 // NewCache returns a cache that reads nothing until it is asked.
 func NewCache[T any](read func(context.Context) (T, error)) *Cache[T] { return NewCacheOr(read, nil) }
 
-// NewCacheOr returns one that, when a read fails, has orElse bring the last value up to date.
-func NewCacheOr[T any](read func(context.Context) (T, error), orElse func(ctx context.Context, last T) (T, error)) *Cache[T] {
-	return &Cache[T]{read: read, orElse: orElse}
+// NewCacheOr returns one that can outlast failed reads.
+func NewCacheOr[T any](read func(context.Context) (T, error), standIn StandIn[T]) *Cache[T] {
+	return &Cache[T]{read: read, standIn: standIn, news: make(chan struct{})}
+}
+
+// Kept is any Cache.
+type Kept interface {
+	renew(reading context.Context, began time.Time)
 }
 
 // KeepCurrent reads until ctx ends, so that callers seldom wait.
-func (c *Cache[T]) KeepCurrent(ctx context.Context) {
-	tick := time.NewTicker(readEvery)
-	defer tick.Stop()
-	for ctx.Err() == nil {
-		_, _ = c.Get(ctx, 0) // those who need the value get the error
+// Every node does so at one range. So prepare, unless nil, makes one read for all the caches, and returns a context under which they use it.
+func KeepCurrent(ctx context.Context, prepare func(context.Context) context.Context, caches ...Kept) {
+	// Nodes that were started together would otherwise all ask at once.
+	for wait := rand.N(readEvery); ctx.Err() == nil; wait = readEvery {
+		began := time.Now()
+		reading, cancel := context.WithTimeout(ctx, readPatience)
+		if prepare != nil {
+			reading = prepare(reading)
+		}
+		var renewals sync.WaitGroup
+		for _, c := range caches {
+			renewals.Go(func() { c.renew(reading, began) })
+		}
+		renewals.Wait()
+		cancel()
 		select {
-		case <-tick.C:
+		case <-time.After(wait - time.Since(began)):
 		case <-ctx.Done():
 		}
 	}
 }
 
-// Get returns the value as it was at most maxAge ago, and never an older one. It fails if a refresh that began after the call has.
+// Get returns the value as it was at most maxAge ago, and never an older one. It fails if a renewal that began after the call has.
 func (c *Cache[T]) Get(ctx context.Context, maxAge time.Duration) (none T, err error) {
 	asked := time.Now()
 	c.mu.Lock()
 	for c.asOf.Before(asked.Add(-maxAge)) {
-		failure := c.err
+		failure, news := c.err, c.news
 		if !c.tried.Before(asked) {
 			c.mu.Unlock()
 			return none, failure
 		}
-		if c.done == nil {
-			c.done = make(chan struct{})
-			go c.refresh(context.WithoutCancel(ctx), c.value, !c.asOf.IsZero())
+		if !c.refreshing {
+			c.refreshing = true
+			go c.refresh(context.WithoutCancel(ctx))
 		}
-		done := c.done
 		c.mu.Unlock()
 		select {
-		case <-done:
+		case <-news:
 		case <-ctx.Done():
 			if failure != nil {
 				return none, fmt.Errorf("%w: %w", ctx.Err(), failure)
@@ -88,25 +107,48 @@ func (c *Cache[T]) Get(ctx context.Context, maxAge time.Duration) (none T, err e
 	return c.value, nil
 }
 
-func (c *Cache[T]) refresh(ctx context.Context, last T, known bool) {
+func (c *Cache[T]) refresh(ctx context.Context) {
 	began := time.Now()
-	asOf := began
-	value, err := patiently(ctx, c.read)
-	if err != nil && known && c.orElse != nil {
-		asOf = time.Now()
-		value, err = patiently(ctx, func(ctx context.Context) (T, error) { return c.orElse(ctx, last) })
-	}
+	reading, cancel := context.WithTimeout(ctx, readPatience)
+	defer cancel()
+	update, asOf, err := c.fetch(reading, began)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.tried, c.err = began, err; err == nil {
-		c.value, c.asOf = value, asOf
-	}
-	close(c.done)
-	c.done = nil
+	c.refreshing = false
+	c.note(began, update, asOf, err)
 }
 
-func patiently[T any](ctx context.Context, read func(context.Context) (T, error)) (T, error) {
-	ctx, cancel := context.WithTimeout(ctx, readPatience)
+func (c *Cache[T]) renew(reading context.Context, began time.Time) {
+	update, asOf, err := c.fetch(reading, began)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.note(began, update, asOf, err)
+}
+
+// fetch makes a read, which is as of began. The stand-in has a time limit of its own.
+func (c *Cache[T]) fetch(reading context.Context, began time.Time) (update func(T) T, asOf time.Time, err error) {
+	value, err := c.read(reading)
+	c.mu.Lock()
+	known := !c.asOf.IsZero()
+	c.mu.Unlock()
+	if err == nil || !known || c.standIn == nil {
+		return func(T) T { return value }, began, err
+	}
+	asOf = time.Now()
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(reading), readPatience)
 	defer cancel()
-	return read(ctx)
+	update, err = c.standIn(ctx)
+	return update, asOf, err
+}
+
+// note needs the lock. No outcome replaces a later one.
+func (c *Cache[T]) note(began time.Time, update func(T) T, asOf time.Time, err error) {
+	if !began.Before(c.tried) {
+		c.tried, c.err = began, err
+	}
+	if err == nil && !asOf.Before(c.asOf) {
+		c.value, c.asOf = update(c.value), asOf
+	}
+	close(c.news)
+	c.news = make(chan struct{})
 }

@@ -82,7 +82,9 @@ func TestAnAbandonedProposalIsFinishedByTheNext(t *testing.T) {
 	}
 }
 
-func unchanged(_ context.Context, last int64) (int64, error) { return last, nil }
+func unchanged(context.Context) (func(int64) int64, error) {
+	return func(last int64) int64 { return last }, nil
+}
 
 func TestCacheReadsByTheClockAndOutlastsAnOutage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -115,7 +117,7 @@ func TestCacheReadsByTheClockAndOutlastsAnOutage(t *testing.T) {
 		if askers.Wait(); reads.Load() < 9 || reads.Load() > 10 {
 			t.Errorf("%d reads in 9.5 s", reads.Load())
 		}
-		go cache.KeepCurrent(t.Context())
+		go KeepCurrent(t.Context(), nil, cache)
 		time.Sleep(time.Second)
 		down.Store(true)
 		for range 100 {
@@ -144,7 +146,7 @@ func TestCacheGivesNoOldValueThatItCouldHaveReadAgain(t *testing.T) {
 				return stored.Load(), ctx.Err()
 			}, unchanged)
 			if c.kept {
-				go cache.KeepCurrent(t.Context())
+				go KeepCurrent(t.Context(), nil, cache)
 			}
 			_, _ = cache.Get(t.Context(), MaxAge)
 			stored.Store(1)
@@ -168,8 +170,12 @@ func TestCacheGivesNoValueThatNothingHasConfirmed(t *testing.T) {
 			}
 			return stored.Load(), ctx.Err()
 		}
-		cache := NewCacheOr(read, func(ctx context.Context, _ int64) (int64, error) { return read(ctx) })
-		go cache.KeepCurrent(t.Context())
+		cache := NewCacheOr(read, func(ctx context.Context) (func(int64) int64, error) {
+			value, err := read(ctx)
+			return func(int64) int64 { return value }, err
+		})
+		t.Cleanup(func() { time.Sleep(2 * readPatience) })
+		go KeepCurrent(t.Context(), nil, cache)
 		synctest.Wait()
 		cutOff.Store(true)
 		stored.Store(1)
