@@ -25,7 +25,7 @@ Its read check does not wait for an overdue step of the retention, which needs t
 
 ## What it costs
 
-- Nothing while the first range can be read. Otherwise, by arithmetic, a node makes three small calls in 3 s, each with a read check.
+- Nothing while the first range can be read. Otherwise, by arithmetic, a node makes two small calls in 3 s, each with a read check.
 - `buckets set` and `declare ignored-tags` log an entry in each range of points, and **end as unknown while one is down.** The change is in force for all that can read it. A retention and the ids already behave so, and a new ignored tag already needed every range.
 - A running `meterline write` fails if it reaches no range for its `--timeout`, as its writes would.
 

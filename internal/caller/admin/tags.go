@@ -62,6 +62,12 @@ func (c *Client) ignoredTagsInForce(ctx context.Context) (setting.Versioned[[]st
 	return setting.Versioned[[]string]{Version: facts.Version, Value: facts.TagsInForce()}, err
 }
 
+// WithRulesOfLines is for nodes, and no part of the public interface. It reads all that BucketsCache and IgnoredTagsCache need
+// in one scan. Under the context that it returns, they go by that.
+func (c *Client) WithRulesOfLines(ctx context.Context) context.Context {
+	return c.remote.WithSettings(ctx, bucketsSetting, firstNameSetting, firstOrgSetting, remote.DeclarationsSetting)
+}
+
 // requireIgnorable takes the state before the change.
 func (c *Client) requireIgnorable(ctx context.Context, read setting.State, tags []string) error {
 	facts, err := declared.Fold(read.History)
