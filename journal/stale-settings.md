@@ -29,6 +29,11 @@ Its read check does not wait for an overdue step of the retention, which needs t
 - `buckets set` and `declare ignored-tags` log an entry in each range of points, and **end as unknown while one is down.** The change is in force for all that can read it. A retention and the ids already behave so, and a new ignored tag already needed every range.
 - A running `meterline write` fails if it reaches no range for its `--timeout`, as its writes would.
 
+## Runs
+
+The finder's script overwrote the reading before the change. After it the script gave 503 and kept the reading, as did its control. That was one run each.
+Without the fix, the process test gets 204 for the removed bucket. No cost was timed.
+
 ## What is left
 
 - After a change that ended as unknown, a node that is cut off with a range that missed it keeps the old list, and for up to 5 s after the cut heals. Only repeating the command ends that. No node spreads copies by itself.
