@@ -38,6 +38,8 @@ type Dispatch struct {
 	timeout time.Duration
 	// throttled means that the write has been kept waiting, by the throttle or for a new cluster's ranges, and has not been let in.
 	throttled bool
+	// couriersAreShort means that one has said so which the write took for want of a better.
+	couriersAreShort bool
 	// parcels are those that have not ended.
 	parcels []*consignment
 	// retryAt is when the shares that were refused go to the courier again, in one parcel.
@@ -172,7 +174,7 @@ func (d *Dispatch) shuns(sh *Share) bool {
 	if d.Carried {
 		least = cluster.Voters
 	}
-	return len(sh.Gatherers) > least && d.Router.Shuns(d.Now, sh.Gatherers[0])
+	return len(sh.Gatherers) > least && d.sender.standings.passesOver(d.Now, sh.Gatherers[0])
 }
 
 // NewRequest returns one that has only what the plan says.

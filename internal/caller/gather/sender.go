@@ -26,6 +26,7 @@ type Sender struct {
 	plans     plans
 	former    FormerSender
 	permits   permits
+	standings standings
 	throttle  throttle
 	patience  patience
 	turns     sampleTurns
