@@ -31,7 +31,7 @@ Its read check does not wait for an overdue step of the retention, which needs t
 
 ## Runs
 
-The finder's script overwrote the reading before the change. After it the script gave 503 and kept the reading, as did its control. That was one run each.
+The finder's script overwrote the reading before the change. After it the script gave 503 and kept the reading, as did its control. The script ran twice with the fix, and the others once.
 Without the fix, the process test gets 204 for the removed bucket. No cost was timed.
 
 ## What is left

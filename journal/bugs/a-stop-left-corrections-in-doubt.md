@@ -23,8 +23,9 @@ Its points were then in doubt, and a correction in doubt ends as unknown. That w
 | Before | 7, ended by the failure | 943 | 1 |
 | After | 60 | 9,123 | 0 |
 | After, again | 55, ended by the failure | 8,375 | **3** |
+| After, with later changes, and no suite beside it | 46 | 6,985 | 0 |
 
-The last run failed 7.9 s after a SIGTERM, where a whole restart took about 2.5 s, and the bug shows within 0.2 s. Two test suites had been started on its cores a minute before.
-So I infer that a starved node left an offer unanswered. Its logs were not kept.
+The three came 7.9 s after a SIGTERM, where a whole restart took about 2.5 s, and the bug shows within 0.2 s. Two test suites had been started on its cores a minute before.
+So I infer that a starved node left an offer unanswered. Its logs were not kept. In the last run a stop took 0.14 to 0.22 s.
 
 **Tests.** `TestAStopLeavesNoWriteInDoubt`, which failed in 10 runs of 10 without the fix, and `TestAStopAnswersItsCallsAndIdleClientsHangUp`.
