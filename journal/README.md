@@ -64,6 +64,7 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [The relay](relay.md) | Which rules let scattered writes go without tickets, and what does each part gain? |
 | | [Slow gatherers](slow-gatherers.md) | What keeps a few full or stalling nodes from failing every scattered batch? |
 | | [The relay on 120 servers](relay-on-120-servers.md) | Does a fleet's cold start drain, and where does its time go? |
+| | [The largest fleet](the-largest-fleet.md) | What breaks on 485 servers? |
 | | [Fences, as built](fences.md) | How do deletes hold back late adds with no need of the first range, and at what cost to it? |
 | | [Adds at the leader](adds-at-the-leader.md) | How is each scattered point compared with the store cheaply, and what if it cannot be? |
 | | [Points in doubt](points-in-doubt.md) | What must a sender keep, when nobody can tell it what was saved? |

@@ -104,6 +104,8 @@ In its first four faults, 234 calls failed with the relay and 47 with 0.6.0, cou
 | 7d9d266 | Stopped, since it got a tenth of its cores and was known to fail a client's test. |
 | bb6f281 | Passed, in 2,338 s on 19 busy cores. |
 | b374147 | The first with the relay. Four of the simulator's tests failed: one of copies, one of an overloaded range, and a seed each of gathering and of couriers. The first test was wrong, and the others found bugs. `TestLossOfTheFirstRangeCanBeAcceptedAfterAMove` failed too, and **its cause is not known:** the command repeated its order for its whole 45 s, and the test cut off the error. It then passed 24 runs of 24 on busy cores, and now prints the end of a failed command. The rolling upgrade's test found [a bug in the generator](bugs/a-later-field-moved-earlier-ones.md). Other work shared this run's cores, 1,000 seeds that were started by mistake among it. |
+| 42f0408 | Passed in 1,106 s, and then failed on a machine half as fast: `TestAWritesTimeoutCountsFromItsLastProgress` watched the real clock under the race detector. The client's tests now run on virtual time. |
+| 16f11dd | Passed, in 1,265 s on 24 cores. |
 
 **A rolling upgrade from 4dd2912e** passed on seed 1, at 2b0f21cc. On seed 2, at 9433f4fc, 1,955 owed calls failed, and nothing else. They began before any node was upgraded, at a load of 300, so starvation is inferred. On four cores apart from the suite's, seed 2 passed with these fixes: 30 replacements, and none of 63,905 owed calls failed.
 
@@ -154,3 +156,16 @@ The threads' times are from `/proc`'s `schedstat`, for the nodes and the recorde
 | Bills with undeclared ids, the same | About 2.5 | 9 to 15 | 286 of 3,880 owed calls failed. |
 
 The calls that were printed had run out of time. They were not traced further, and these runs say nothing of service on enough cores.
+
+## Three testers at 42f04089
+
+Each was a model that wrote none of the code, and had about 50 minutes on two to four cores. Their finds are in [bugs](bugs).
+
+| part | what it ran | finds |
+|---|---|---|
+| The relay, also with couriers | 26 recorded runs: 52,000 writes, 2,200 deletes, 14,400 reads, and about 2,300 faults and delayed connections | Expired points came back. A SIGTERM failed corrections. |
+| Overloads with faults at their peak | 65 bursts and 406,000 calls, with 260 million keys and 1.6 million figures checked. Not backups, retention, TLS, upgrades or owed service. | Three answers dropped an inner read's gap. A node wrote by old settings. |
+| Files, figures and SQL | 900,000 rows of figures, 700 statements, 520 histories of exchanges | Two kinds of folder were misread. A flapping load counted twice. A NaN hid two values. A plot was split. |
+
+The two runs with bills, on seed 7812, failed 415 of 3,612 and 286 of 3,880 owed calls, and nothing else. They had 2.5 cores, with 9 to 17 threads waiting. `check --erase` was starved likewise, and was stopped.
+`TestNoCallFailsInARollingUpgrade` failed once at 42f04089, starved beside the whole suite, and then passed twice.
