@@ -66,12 +66,12 @@ Commit 0731ae81, on other machines again. **The network reported silent links to
 | phase | what happened | servers |
 |---|---|---|
 | Cutting and placing, to about second 32 | The plan took hold, as in the first run. | |
-| To second 80, while a tenth of the servers were stopped now and then | 1,797 batches were saved, nearly all in the last 10 s. Ranges stored about 2.5 million points a second by `status`, so most of that work was again for batches that failed. | 18, 34, 1, 7, **40** |
+| To second 80, while a tenth of the servers were stopped now and then | 1,808 batches were saved, nearly all in the last 10 s. Ranges stored about 2.5 million points a second by `status`, so most of that work was again for batches that failed. | 18, 34, 1, 7, **40** |
 | After the stops | 14,976 were saved within 23 s. | |
 
 Time-outs at gatherers fell from 26% of the failed tries to 9%. But 41% were now refused as arriving too fast, and 38% found their node busy, on servers that were 40% idle. Whether those refusals are too eager is not known.
 
-**All 14 loaders by district gave up,** where three had before. Five did in their first minute, and the last at 176 s, with about 56 million of its points loaded. Servers were 60% idle.
+**All 14 loaders by district gave up,** where three had before. Four did in their first minute, and the last at 176 s, with about 56 million of its points loaded. Servers were 60% idle.
 Eight had one request get no answer for a whole minute, since a loader sets no limit on a try. Four of those were at servers with silent links, and four at servers that the network had not named, which were two thirds idle and logged nothing of it.
 So it is not known whether presplitting the directory helps or harms, nor whether a node can hold a write for a minute. The next run should limit each try, and dump the stacks of a node that does not answer.
 
