@@ -36,6 +36,9 @@ func (a *Answer) Next() bool {
 			rows, more = a.advance()
 		}
 	}
+	if a.given == 0 {
+		a.run.leave() // the rest goes at its reader's pace
+	}
 	if a.given += int64(rows); !more {
 		a.Close()
 	}
@@ -119,6 +122,7 @@ func (a *Answer) Close() {
 			_ = a.attributed.rows.close() // closing is no error
 		}
 		a.source.stop(nil)
+		a.run.leave()
 		a.closed, a.ended, a.rows = true, a.run.host.Now(), plan.Rows{}
 	}
 }

@@ -68,6 +68,12 @@ func Failed(err error) *Answer { return &Answer{source: source{err: err}, closed
 
 func start(ctx context.Context, host Host, p *plan.Plan, request read.Request) *Answer {
 	a := &Answer{plan: p, run: run{host: host, ctx: ctx}, began: host.Now()}
+	if (p.Source == plan.Loads || p.Source == plan.Increases) && len(request.Meters) != 1 {
+		if err := a.run.enter(&request); err != nil {
+			a.run.leave()
+			return Failed(err)
+		}
+	}
 	a.begin(request, nil)
 	return a
 }
@@ -77,6 +83,7 @@ func (a *Answer) begin(request read.Request, facts *declared.Facts) {
 	p := a.plan
 	rest, err := p.Steps()
 	if err != nil {
+		a.run.leave()
 		*a = *Failed(route.Invalid(err))
 		return
 	}

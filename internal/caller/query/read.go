@@ -36,6 +36,8 @@ type run struct {
 	whole *read.Request
 	// facts are the declarations that a total goes by.
 	facts declared.Facts
+	// place, if set, is the answer's at a gate.
+	place *route.Whole
 	// shared is what it took to read the declarations, for this query and any that began with it.
 	shared Explanation
 }
@@ -85,9 +87,27 @@ func (r *run) read(request read.Request) *Reader {
 
 func (r *run) complete(request read.Request, d Driver) read.Request {
 	request.Vast, request.Interrupted, request.Outages, request.Deletions = d.Vast(), r.ctx.Err, r.outages, r.deletions
-	request.Digest = request.Digest.WithBoundsOf(r.total)
+	request.Digest, request.Whole = request.Digest.WithBoundsOf(r.total), r.place
 	request.Pins, request.UnnamedFirst = r.pins, request.UnnamedFirst || r.passes != nil && r.pins == nil
 	return request
+}
+
+// enter waits for a place for all the reads of an answer.
+func (r *run) enter(request *read.Request) error {
+	d := r.host.Drive(r.ctx)
+	defer d.End()
+	r.place = r.host.Router().Whole(d, request)
+	for r.place.Step(r.host.Now()); !r.place.Done(); {
+		d.Advance(r.place)
+	}
+	return r.place.Err()
+}
+
+// leave may be repeated. Later reads keep the answer's age.
+func (r *run) leave() {
+	if r.place != nil {
+		r.place.Leave(r.host.Now())
+	}
 }
 
 // Read implements settle.Reader.

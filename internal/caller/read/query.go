@@ -1,7 +1,6 @@
 package read
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -47,6 +46,8 @@ type Request struct {
 	AheadOf int64
 	// Vast has its calls give way from the first, and keeps it out of the line of queries, which it would clog. The caller bounds their number.
 	Vast bool
+	// Whole, if set, has let in the query that this read is part of.
+	Whole *route.Whole
 	// Nested keeps a small read out of that line too, since queries that have their places may be waiting for it.
 	Nested bool
 	// Short is a hint that one meter has few points between those times.
@@ -168,7 +169,7 @@ type Query struct {
 func (r *Reader) Query(net route.Network, request Request) *Query {
 	q := &Query{
 		Group: scan.Group{
-			Env: route.Env{Router: r.router, Net: net}, View: request.view(), Lists: request.lists(), AheadOf: request.AheadOf, PassesSurvey: !request.AwaitsSurvey,
+			Env: route.Env{Router: r.router, Net: net, Whole: request.Whole}, View: request.view(), Lists: request.lists(), AheadOf: request.AheadOf, PassesSurvey: !request.AwaitsSurvey,
 			Background: request.Background || request.Vast, Near: request.Near, WithExchanges: request.Exchanges,
 		},
 		reader:     r,
@@ -351,7 +352,7 @@ func (q *Query) Step(now time.Duration) {
 	gate, patience := q.followed.gate(q.reader)
 	if admitted, refused := q.Admit(gate, now+patience, q.lane, nil); !admitted {
 		if refused {
-			q.Close(fmt.Errorf("%w: busy: this client's earlier queries would use up the time", route.ErrUnavailable))
+			q.Close(route.ErrBehind)
 		}
 		return
 	}

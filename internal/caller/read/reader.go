@@ -19,11 +19,24 @@ type Reader struct {
 	deletions scan.Deletions
 	// queryGate holds back whole queries. scoutGate takes its place for those that a copy is about to serve. The router guards both.
 	queryGate, scoutGate flow.Window
+	// Increases cost several times what totals do, and have a gate of their own so that those need not wait for them.
+	totalGate, increaseGate flow.Window
 }
+
+var wholeGate = flow.Window{Elastic: true, First: flow.Few / 8, Least: 2, Late: 3 * flow.Late}
 
 // NewReader returns one that knows of no meter.
 func NewReader(router *route.Router) *Reader {
-	return &Reader{router: router, queryGate: flow.Entrance(flow.Small)}
+	return &Reader{router: router, queryGate: flow.Entrance(flow.Small), totalGate: wholeGate, increaseGate: wholeGate}
+}
+
+// Whole prepares the entrance of a total or an increase.
+func (r *Reader) Whole(net route.Network, request *Request) *route.Whole {
+	gate := &r.totalGate
+	if request.Digest.Increase {
+		gate = &r.increaseGate
+	}
+	return r.router.NewWhole(net, gate, r.LaneOf(request.Spans, request.Meters))
 }
 
 // WatchDeletions starts a watch.

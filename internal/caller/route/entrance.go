@@ -21,9 +21,10 @@ type Passing interface {
 
 // entrance is an operation's part in that. Router.mu guards it.
 type entrance struct {
-	// One of gate and outer is set while the operation holds a place, or waits for one.
+	// One of gate, outer and whole is set while the operation holds a place, or waits for one.
 	gate   *flow.Window
 	outer  flow.Pass
+	whole  *Whole
 	ticket flow.Ticket
 	// passedOver means that one of its calls was, and that the gate has been told.
 	passedOver bool
@@ -48,10 +49,15 @@ func (e *Env) Admit(gate *flow.Window, deadline time.Duration, lane func() uint6
 		e.arrived, in.cameAt, in.admittedAt = true, e.Now, e.Now
 		if in.outer = e.OuterPass(); in.outer != nil {
 			e.Admitted, in.admittedAt = true, e.Now-in.outer.Age()
+		} else if in.whole = e.Whole; in.whole != nil {
+			e.Admitted, in.admittedAt = true, in.whole.AdmittedAt()
 		}
 		if e.passed = e.Admitted; !e.Admitted {
 			part = lane()
 		}
+	}
+	if in.whole != nil {
+		in.whole.keep(e)
 	}
 	if e.Admitted && (e.passed || e.Now < in.admittedAt+flow.Silence) {
 		return true, false
@@ -159,6 +165,8 @@ func (in *entrance) reportQueued(now time.Duration) {
 func (in *entrance) renew(now time.Duration) {
 	if in.renewed = true; in.outer != nil {
 		in.outer.Renew()
+	} else if in.whole != nil {
+		in.whole.renew(now)
 	} else if in.gate != nil {
 		in.gate.Renew(now, &in.ticket)
 	}

@@ -46,6 +46,8 @@ type Env struct {
 	QueuedSearch bool
 	// Owed means that others wait for its calls: they are for a write, or for a copy that serves many queries.
 	Owed bool
+	// Whole, if set, is the query that it is a read of.
+	Whole *Whole
 	// Spent is the patience that a wait for a copy has used up.
 	Spent time.Duration
 	// timed says that some part has asked for a later step since this one began, and timedAt is the reading of Waited when one last had.

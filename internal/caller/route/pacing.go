@@ -57,7 +57,7 @@ func (e *Env) enter(call *Call) bool {
 	defer r.unlock(e.Now)
 	call.node, call.ofWrite = r.health.node(call.Addr), e.isWrite()
 	call.ticket = flow.Ticket{
-		Lane: flow.Lane{Part: uint64(call.ForRange)}, Stage: e.stage(), Began: e.began(), Deadline: cmp.Or(e.Deadline, e.Now+r.patience),
+		Lane: flow.Lane{Part: uint64(call.ForRange)}, Stage: e.stage(call), Began: e.began(), Deadline: cmp.Or(e.Deadline, e.Now+r.patience),
 		Wake: func() { r.granted = append(r.granted, call) },
 	}
 	if e.entrance.unheard++; call.Method == protocol.MethodScan {
@@ -118,11 +118,11 @@ func (e *Env) began() time.Duration {
 	return cmp.Or(e.entrance.admittedAt, e.Now)
 }
 
-func (e *Env) stage() flow.Stage {
+func (e *Env) stage(call *Call) flow.Stage {
 	switch {
-	case e.isWrite() || e.Owed:
+	case e.isWrite() || e.Owed || e.entrance.whole != nil && call.Class == flow.Bulk:
 		return flow.Owed
-	case e.entrance.onTheWay > 0:
+	case e.entrance.onTheWay > 0 || e.entrance.whole != nil:
 		return flow.Begun
 	}
 	return flow.New
@@ -150,6 +150,9 @@ func (c *Call) Heard(now time.Duration, report flow.Report) {
 	// A queue that all of an operation's calls have met is in this client. The slowest of eighty calls is nearly always late.
 	in := &c.env.entrance
 	in.inLine, in.onTheWay = max(in.inLine, c.SentAt-c.Started), min(cmp.Or(in.onTheWay, wait), wait)
+	if in.whole != nil {
+		in.whole.heard(now, in.inLine+in.onTheWay)
+	}
 	if c.lengthy = report.Explained > flow.MaxPause; report.Congested || c.SentAt-c.Started+wait > flow.Late {
 		in.renew(now)
 	}
