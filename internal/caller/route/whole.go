@@ -20,8 +20,8 @@ type Whole struct {
 	lane uint64
 	// keptAt is when one of its reads last kept its place.
 	keptAt time.Duration
-	done bool
-	err  error
+	done   bool
+	err    error
 }
 
 // NewWhole prepares one, which must Leave.
@@ -85,7 +85,7 @@ func (w *Whole) keep(read *Env) {
 
 // renew keeps no place for a query that has proved vast, or a few such would keep all others out.
 func (w *Whole) renew(now time.Duration) {
-	if in := &w.entrance; now < in.admittedAt+longestWait {
+	if in := &w.entrance; now < in.admittedAt+2*DefaultPatience {
 		in.renew(now)
 	} else {
 		in.report(now)
