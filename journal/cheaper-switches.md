@@ -77,6 +77,6 @@ The last four rows were profiled for half of the burst. The driver fell behind i
 ## What stands in the way
 
 - **The passes over days.** Walking the files is 45% of the scans, and is bound by memory. A keeper could remember what each series' old files amount to, which might gain five times. But a backlog lands among those times, and each digest would need a way back to the blocks. Not built.
-- **Increases that run out of time have still used the cores.** In the overloaded run 41% were served on what should have served three quarters. They need a line of their own, in which they are refused before they begin. Not built.
+- **Increases that run out of time have still used the cores.** In the overloaded run 41% were served on what should have served three quarters. They have since got [a line of their own](bugs/increases-time-out-after-using-the-cores.md).
 - Equal queries could share one answer. That would suit this benchmark, whose windows are few, more than it would mend anything. Not built.
 - Looking meters up takes a tenth of the nodes' CPU. Here every series begins in the window, so each is looked up twice.

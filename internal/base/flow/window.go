@@ -176,7 +176,13 @@ func (w *Window) place(now time.Duration, t *Ticket) {
 
 // Renew lets a ticket keep its place, since load is what holds it up.
 func (w *Window) Renew(now time.Duration, t *Ticket) {
-	if t.renewed = true; t.list == &w.out {
+	t.renewed = true
+	w.Keep(now, t)
+}
+
+// Keep is Renew for work that is long by itself.
+func (w *Window) Keep(now time.Duration, t *Ticket) {
+	if t.list == &w.out {
 		w.remove(t)
 		w.place(now, t)
 	}

@@ -23,7 +23,8 @@ type Reader struct {
 	totalGate, increaseGate flow.Window
 }
 
-var wholeGate = flow.Window{Elastic: true, First: flow.Few / 8, Least: 2, Late: 3 * flow.Late}
+// wholeGate is narrow, since one such query has many calls out at once.
+var wholeGate = flow.Window{Elastic: true, First: flow.Few / 4, Least: 2, Late: 3 * flow.Late}
 
 // NewReader returns one that knows of no meter.
 func NewReader(router *route.Router) *Reader {

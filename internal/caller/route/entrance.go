@@ -165,8 +165,8 @@ func (in *entrance) reportQueued(now time.Duration) {
 func (in *entrance) renew(now time.Duration) {
 	if in.renewed = true; in.outer != nil {
 		in.outer.Renew()
-	} else if in.whole != nil {
-		in.whole.renew(now)
+	} else if in.whole != nil && in.whole.holds(now) {
+		in.whole.entrance.renew(now)
 	} else if in.gate != nil {
 		in.gate.Renew(now, &in.ticket)
 	}

@@ -83,6 +83,8 @@ func (e *Env) enter(call *Call) bool {
 		in.reportQueued(e.Now)
 	}
 	switch in := &e.entrance; {
+	case in.whole != nil && call.window().Silent(e.Now) && e.Now > call.node.heardAt+flow.MaxPause:
+		in.whole.entrance.pass(e.Now)
 	case in.gate == nil && in.outer == nil:
 	case call.window().Silent(e.Now):
 		// While other nodes answer, this is an outage and no overload, and must hold up nothing else. A wide write still loads those others.

@@ -35,7 +35,7 @@ func (w *Whole) Step(now time.Duration) {
 		return
 	}
 	w.Begin(now)
-	admitted, refused := w.Admit(w.gate, now+w.Router.patience, func() uint64 { return w.lane }, nil)
+	admitted, refused := w.Admit(w.gate, now+w.Router.patience, func() uint64 { return w.lane }, func() bool { return true })
 	if w.done = admitted; refused {
 		w.Close(ErrBehind)
 	}
@@ -72,23 +72,23 @@ func (w *Whole) heard(now, inLine time.Duration) {
 	}
 }
 
-// keep follows each step of a read. Its calls may be long, but one that has turned to another keeper may be waiting for a range that is down.
+// keep follows each step of a read, whose calls may be long. One that has turned to another keeper may be waiting for a range that is down.
 func (w *Whole) keep(read *Env) {
 	if read.Now < w.keptAt+flow.Late || read.Tally.Hedges+read.Tally.Retries > 0 {
 		return
 	}
 	w.Router.mu.Lock()
 	defer w.Router.unlock(read.Now)
-	w.keptAt = read.Now
-	w.renew(read.Now)
+	if w.keptAt = read.Now; w.holds(read.Now) {
+		w.gate.Keep(read.Now, &w.entrance.ticket)
+	}
 }
 
-// renew keeps no place for a query that has proved vast, or a few such would keep all others out.
-func (w *Whole) renew(now time.Duration) {
-	if in := &w.entrance; now < in.admittedAt+2*DefaultPatience {
-		in.renew(now)
-	} else {
+// holds takes the place from a query that has proved vast, or a few such would keep all others out.
+func (w *Whole) holds(now time.Duration) bool {
+	if in := &w.entrance; now >= in.admittedAt+2*DefaultPatience {
 		in.report(now)
 		in.pass(now)
 	}
+	return w.entrance.gate != nil
 }
