@@ -36,8 +36,8 @@ var classNames = [Classes]string{"write", "small", "scan", "bulk", "handshake", 
 func (c Class) String() string { return classNames[c] }
 
 // shares are the classes' parts of a node's cores, when all want more. Writes go first: one that fails comes again, and a query that
-// fails does not. Scans keep a sixth, so that a flood of writes slows them and does not stop them.
-var shares = [Classes]time.Duration{Write: 64, Small: 8, Scan: 4, Bulk: 1, Handshake: 8, Check: 16}
+// fails does not. Reads keep a sixth, so that a flood of writes slows them and does not stop them.
+var shares = [Classes]time.Duration{Write: 96, Small: 8, Scan: 4, Bulk: 1, Handshake: 8, Check: 8}
 
 const (
 	// QueueTarget is how long work may wait for a core before its clients are asked to slow down. At twice that, more is refused.
