@@ -1,6 +1,7 @@
 package route_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"meterline/internal/caller/callertest"
 	"meterline/internal/caller/route"
 	"meterline/internal/caller/route/routetest"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/wire/protocol"
 )
 
@@ -80,4 +82,19 @@ func TestAFloodOfWritesToOneRangeHoldsUpNoOther(t *testing.T) {
 	}
 	w.Run()
 	wantSavedWithin(t, sound, 3*flow.Late)
+}
+
+// The gate takes a line of two thirds of its writes' time, and then serves it at full speed.
+func TestKnownBugTheBacklogOfAShortFloodOutlastsTwoSeconds(t *testing.T) {
+	t.Parallel()
+	w := leadersWorld(t, 10*ms, 10*ms)
+	w.flood(600, 2*time.Second, 0, 1)
+	w.flood(100, 2*time.Second, 0, 1)
+	after := w.flood(100, time.Second, 0, 1)
+	w.Run()
+	var symptom error
+	if slow := slices.DeleteFunc(after, func(k *callertest.Task) bool { return k.Op.Err() == nil && k.Took < flow.Late }); len(slow) > 0 {
+		symptom = fmt.Errorf("%d of 100 writes failed or were late in the third second after the flood", len(slow))
+	}
+	knownbug.Shows(t, symptom)
 }
