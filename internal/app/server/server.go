@@ -66,6 +66,8 @@ type Gateway struct {
 	Gate *admission.Gate
 	// Running ends when the node has stopped.
 	Running context.Context
+	// IgnoredTags is the node's copy, which HTTP is to use and keep current.
+	IgnoredTags *setting.Cache[setting.Versioned[[]string]]
 }
 
 const (
@@ -87,7 +89,7 @@ type server struct {
 	security    transport.Security
 	gateway     *client.Client
 	gatherer    *gather.Gatherer
-	ignoredTags *setting.Cache[[]string]
+	ignoredTags *setting.Cache[setting.Versioned[[]string]]
 	// reach is what any client of this node needs.
 	reach     client.Config
 	mesh      *transport.Mesh
@@ -148,7 +150,7 @@ func Run(ctx context.Context, config Config) error {
 	s := &server{Config: config, reach: reach, gateway: gateway, disk: disk, member: member, guard: guard, security: security, pool: transport.NewPool(security), gate: admission.NewGate(), diskGate: admission.NewDisk()}
 	defer s.pool.Close()
 	s.gatherer = gateway.NewGatherer(s.Memory.Gathered())
-	s.ignoredTags = setting.NewCache(gateway.IgnoredTagsInForce)
+	s.ignoredTags = gateway.IgnoredTagsCache()
 	s.gatherer.OnReturn = func(why string) { s.metrics.returned.WithLabelValues(why).Inc() }
 	s.gatherer.IsCutOff = func() bool { return !s.ready() || s.sidelined.Load() }
 	if config.WrapDisk != nil {
@@ -169,8 +171,7 @@ func Run(ctx context.Context, config Config) error {
 	if config.HTTP != nil {
 		running, stopped := context.WithCancel(context.WithoutCancel(ctx))
 		defer stopped()
-		served.HTTP = config.HTTP(Gateway{Running: running, Client: gateway, Ready: s.ready, Cleared: s.cleared, Metrics: s.metrics.registry, Guard: guard, Gate: s.gate})
-		go s.ignoredTags.KeepCurrent(running)
+		served.HTTP = config.HTTP(Gateway{Running: running, IgnoredTags: s.ignoredTags, Client: gateway, Ready: s.ready, Cleared: s.cleared, Metrics: s.metrics.registry, Guard: guard, Gate: s.gate})
 	}
 	s.Logger.Info("listening", "node", own.Name, "address", config.Advertise, "version", config.Version)
 	if own.Cluster == "" {

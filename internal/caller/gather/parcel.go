@@ -31,6 +31,8 @@ type parcel struct {
 	call   *route.Call
 	// heardAt is when it last had a frame.
 	heardAt time.Duration
+	// onFrame hears what each says of its node, or zero.
+	onFrame func(protocol.Shortage)
 	// failed means that the answers from now on stand for the call's failure.
 	failed bool
 }
@@ -117,6 +119,8 @@ func (p *parcel) takeFrame(e *route.Env) error {
 	}
 	e.Router.Reached(e.Now, p.call.Addr, true)
 	p.heardAt = e.Now
+	shortage, _ := reply.Short.Get()
+	p.onFrame(shortage)
 	delayed := e.WasDelayed()
 	for i := range reply.Answers {
 		reply.Answers[i].Reply.Strained = reply.Answers[i].Reply.Strained || delayed

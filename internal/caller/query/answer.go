@@ -40,6 +40,9 @@ func (a *Answer) Next() bool {
 		a.run.leave() // the rest goes at its reader's pace
 	}
 	if a.given += int64(rows); !more {
+		if a.given == 0 {
+			a.source.doubtEmptiness()
+		}
 		a.Close()
 	}
 	return more

@@ -82,18 +82,22 @@ func TestAnAbandonedProposalIsFinishedByTheNext(t *testing.T) {
 	}
 }
 
+func unchanged(context.Context) (func(int64) int64, error) {
+	return func(last int64) int64 { return last }, nil
+}
+
 func TestCacheReadsByTheClockAndOutlastsAnOutage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var reads atomic.Int64
 		var down atomic.Bool
-		cache := NewCache(func(ctx context.Context) (int64, error) {
+		cache := NewCacheOr(func(ctx context.Context) (int64, error) {
 			if down.Load() {
 				<-ctx.Done()
 				return 0, ctx.Err()
 			}
 			time.Sleep(time.Millisecond)
 			return reads.Add(1), nil
-		})
+		}, unchanged)
 		down.Store(true)
 		if _, err := cache.Get(t.Context(), time.Second); err == nil {
 			t.Error("a value that was never read")
@@ -113,7 +117,7 @@ func TestCacheReadsByTheClockAndOutlastsAnOutage(t *testing.T) {
 		if askers.Wait(); reads.Load() < 9 || reads.Load() > 10 {
 			t.Errorf("%d reads in 9.5 s", reads.Load())
 		}
-		go cache.KeepCurrent(t.Context())
+		go KeepCurrent(t.Context(), nil, cache)
 		time.Sleep(time.Second)
 		down.Store(true)
 		for range 100 {
@@ -134,15 +138,15 @@ func TestCacheGivesNoOldValueThatItCouldHaveReadAgain(t *testing.T) {
 	}{"an idle node meets an outage": {true, time.Hour}, "a paused node meets a hiccup": {false, time.Second}} {
 		synctest.Test(t, func(t *testing.T) {
 			var stored, lag atomic.Int64
-			cache := NewCache(func(ctx context.Context) (int64, error) {
+			cache := NewCacheOr(func(ctx context.Context) (int64, error) {
 				select {
 				case <-time.After(time.Duration(lag.Load())):
 				case <-ctx.Done():
 				}
 				return stored.Load(), ctx.Err()
-			})
+			}, unchanged)
 			if c.kept {
-				go cache.KeepCurrent(t.Context())
+				go KeepCurrent(t.Context(), nil, cache)
 			}
 			_, _ = cache.Get(t.Context(), MaxAge)
 			stored.Store(1)
@@ -154,4 +158,37 @@ func TestCacheGivesNoOldValueThatItCouldHaveReadAgain(t *testing.T) {
 			t.Cleanup(func() { time.Sleep(readPatience) })
 		})
 	}
+}
+
+func TestCacheGivesNoValueThatNothingHasConfirmed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var stored atomic.Int64
+		var cutOff atomic.Bool
+		read := func(ctx context.Context) (int64, error) {
+			if cutOff.Load() {
+				<-ctx.Done()
+			}
+			return stored.Load(), ctx.Err()
+		}
+		cache := NewCacheOr(read, func(ctx context.Context) (func(int64) int64, error) {
+			value, err := read(ctx)
+			return func(int64) int64 { return value }, err
+		})
+		t.Cleanup(func() { time.Sleep(2 * readPatience) })
+		go KeepCurrent(t.Context(), nil, cache)
+		synctest.Wait()
+		cutOff.Store(true)
+		stored.Store(1)
+		time.Sleep(MaxAge)
+		for range 10 {
+			time.Sleep(700 * time.Millisecond)
+			if value, err := cache.Get(t.Context(), MaxAge); err == nil {
+				t.Fatalf("while cut off: %d", value)
+			}
+		}
+		cutOff.Store(false)
+		if value, err := cache.Get(t.Context(), MaxAge); value != 1 || err != nil {
+			t.Errorf("afterwards: %d, %v", value, err)
+		}
+	})
 }

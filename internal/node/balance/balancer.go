@@ -115,6 +115,8 @@ type Balancer struct {
 	around *Surroundings
 	scale  scale
 	share  share
+	// largeZones are those of the Surroundings.
+	largeZones map[string]int
 
 	histories map[cluster.RangeID]*history
 	// promised is the effect of this leader's moves that reports may not show yet.
@@ -162,14 +164,11 @@ func New(policy Policy, random *rand.Rand, logger *slog.Logger) *Balancer {
 // Plan makes at most one change to each range, the worst off first.
 func (b *Balancer) Plan(now time.Duration, ranges []Range, around *Surroundings) {
 	b.NoteAbsences(now, around)
-	b.scale = b.measure()
+	b.scale, b.largeZones = b.measure(), around.largeZones()
 	b.share.note(now, around)
 	b.forget()
 	b.noteSilences()
-	if around.Presplitting { // the founders look busy, and the writes that have waited will then make all look so
-		b.extend(now, shakenFor)
-		b.share.doubt(now + shakenFor)
-	}
+	b.holdAfterPresplitting()
 	slices.SortStableFunc(ranges, func(x, y Range) int { return cmp.Compare(x.count(whole), y.count(whole)) })
 	repairs := min(maxRepairsAtOnce, maxMoving-moving(ranges))
 	for i := range ranges {

@@ -155,6 +155,7 @@ func (s *seat) screen(w *Write) (protocol.WriteResult, bool) {
 	if w.Adds != nil && s.markAdds(w) != nil {
 		return refuse(protocol.Unavailable, "it has yet to log the cluster's version")
 	}
+	s.recallMeters(w)
 	s.checkStored(w)
 	s.passDeletes(w)
 	s.carryListed(w)
@@ -328,6 +329,7 @@ func (s *seat) proposeWrites() {
 		return
 	}
 	defer s.advanceTurns()
+	s.passLeadIfDue()
 	s.leader.deletes.Advance(s.host.now)
 	q, limit := &s.leader.writeQueue, s.host.Tuning.MessageBytes
 	// Raft could bound what is uncommitted, but would then decline the split that relieves the range.
