@@ -30,4 +30,47 @@ Five nodes share two cores, and 48 other processes spin on those for 8 s. Fiftee
 | And end in turn | 72 | 3.3 | 0.5 | 53 |
 | And have 32 shares | 30 | 1.0 | 0.1 | 50 |
 
-They have 16, since writes must still go first.
+A build with 16 shares for checks beside 64 for writes left writes 69% of the turns, and they lost to queries in the script below. So checks have 8 and writes 96, which is the 82% that they had before. **No run has shown what that last change gains.**
+
+## The three scripts
+
+They ran on a machine of 32 cores that ran nothing else, each on eight. Its host was not idle: *withheld* is how long the machine's cores waited for the host's. Each line is one run. *Unclear* means that the script found its load too much before the trigger.
+
+| shares: writes; checks | scripts at once | withheld, s | a brief overload | a sudden outage | writes beside queries | their controls |
+|---|---|---|---|---|---|---|
+| 64; 16 | 4 | 436 | Unclear | Unclear | **Failed:** 95% were sent again | All unclear |
+| | 4 | 63 | Passed | Passed | **Failed:** 8% | All passed |
+| | 4 | 70 | **Failed:** 11% of the queries, and no recovery | Unclear | **Failed:** 29% | Two passed, and one was unclear |
+| | 2 | 155 | Unclear | | Unclear | |
+| | 2 | 19 | Unclear | | Unclear | |
+| | 2 | 0.2 | Passed | | Passed | |
+| 96; 8 | 2 | 125 | Passed | History was not loaded in time | The same | |
+
+Two more runs of the last build were cut off by our own limit of 300 s, and gave no figures. **So no script has passed three times in a row.**
+In the three passes of the overload, under 0.5% of the queries failed from 3 to 9 s after it. Nine in ten were on time again after 7, 9 and 11 s.
+
+## What keeps the work going
+
+- **The collectors' backlog.** Eight seconds of batches are sent again, and go first. They took 5 to 9 s to save, which is near what the spare cores allow: in a profile of that time no part had over a sixth of the CPU.
+  Queries wait meanwhile, and the clients then need 2 s to decode them. Only refusing the collectors would end that in 2 s.
+- **Where writes alone nearly fill the cores, it does not end.** Goodput fell from 600 batches a second to 250, while 5,000 repeats a second were refused at the port. Up to half of the writes that were let in ran out of time, and came again.
+  Only about half of a node's CPU takes turns, so the shares cannot give writes the rest. We printed each write's times at the door, and found no rule there that tells this from writes which are slow however few. Not mended.
+- **A short flood leaves a line** of two thirds of its writes' time, which is then served at full speed. `TestKnownBugTheBacklogOfAShortFloodOutlastsTwoSeconds` shows it.
+
+Nothing was done for the first 10 s of a sudden outage, or for a client that is short of CPU. Over HTTP, one flood at ten times was served at 43% of its peak, as was already known.
+
+On 485 servers, reads of old data were refused with only one keeper asked. By reading, that is [the rule against spilling](bugs/old-queries-spill-to-dearer-keepers.md): one congested answer bars another keeper for 5 s. Going by the share of such answers was not tried.
+
+## Is an outage worse than in 0.6.0?
+
+Jobs `calm` and `outage` of [run.sh](../experiments/figures/run.sh), in turn on an idle machine of 32 cores, for seeds 10601, 10602 and 10603. The second pair ran by `in-turn.sh bin outage 10601 10602 10603`, and had no wrong answer.
+
+| outage | queries that failed | on time, % | server cores | a write's p99, ms |
+|---|---|---|---|---|
+| 0.6.0 | 0; 8,006; 0 | 93, void; 93, void; 99.6 | | 72, on the third |
+| 42f04089 | 35,065; 0; 0 | 79, void; 99.3; 99.9 | A quarter more, on the third | 170, on the third |
+| 0.6.0 again | 9,321; 0; 0 | 94.6, void; 99.5, void; 100 | 5.9; 7.0; 6.1 | 212; 162; 84 |
+| e0939fe0 | 6,102; 0; 0 | 92.0, void; 99.9; 99.9 | 7.6; 8.1; 7.9 | 169; 102; 105 |
+
+**Queries fare no worse.** Both builds fail some, and only in runs whose driver fell behind. **The cores are a real cost:** 16 to 30% more. A write's median fell from 67, 75 and 45 ms to 20, 30 and 31, and its p99 was not steadily higher.
+In the calm job, queries' p99 was alike, a write's median went from 49, 66 and 45 ms to 48, 16 and 15, and the cores from 4.6 to 4.9 to 6.9 to 7.6. That is the likely price of [leaving at once while cores are idle](pacing.md), but we did not profile it.

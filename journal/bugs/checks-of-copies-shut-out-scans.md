@@ -7,8 +7,8 @@
 **Cause.** Checks and short scans shared one queue. While collectors sent their backlog, some thirty checks stood in it at each node, and none is ever refused. So the queue's wait said "busy" to every scan.
 Each check also gave way after a millisecond and went to the back. All thirty then ended together, after 2 to 6 s.
 
-**Fix.** Checks have a class of their own, with 16 shares. One that has begun goes on before the next.
+**Fix.** Checks have a class of their own, with 8 shares, and writes have 96 in place of 64. One that has begun goes on before the next.
 
 **Test.** `TestACheckThatGivesWayGoesOnBeforeLaterOnes`. Only [the runs](../recovery.md#a-brief-overload) show the refusals.
 
-**Cost.** When every class wants more, writes have 69% of the turns, where they had 83.
+**Cost.** Beside a flood of writes, scans have 11% of the turns, where they had 16.
