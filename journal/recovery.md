@@ -29,6 +29,9 @@ Five nodes share two cores, and 48 other processes spin on those for 8 s. Fiftee
 | [Checks have a class](bugs/checks-of-copies-shut-out-scans.md), with 8 shares | 71; 68 | 8.8; 30.5 | 0.1; 0.8 | 63; 66 |
 | And end in turn | 72 | 3.3 | 0.5 | 53 |
 | And have 32 shares | 30 | 1.0 | 0.1 | 50 |
+| As committed, when the machine was quieter | 99 | 0 | 0 | 98 |
+
+In that last run the cores had room, and 99.5% were on time from 3 s on.
 
 A build with 16 shares for checks beside 64 for writes left writes 69% of the turns, and they lost to queries in the script below. So checks have 8 and writes 96, which is the 82% that they had before. **No run has shown what that last change gains.**
 
@@ -46,14 +49,14 @@ They ran on a machine of 32 cores that ran nothing else, each on eight. Its host
 | | 2 | 0.2 | Passed | | Passed | |
 | 96; 8 | 2 | 125 | Passed | History was not loaded in time | The same | |
 
-Two more runs of the last build were cut off by our own limit of 300 s, and gave no figures. **So no script has passed three times in a row.**
+Two more runs of the last build were cut off by our own limit of 300 s, and gave no figures. The likely cause is that drivers had just begun to read back their own meters too, which made a local run take 140 s in place of about 70. **So no script has passed three times in a row.**
 In the three passes of the overload, under 0.5% of the queries failed from 3 to 9 s after it. Nine in ten were on time again after 7, 9 and 11 s.
 
 ## What keeps the work going
 
-- **The collectors' backlog.** Eight seconds of batches are sent again, and go first. They took 5 to 9 s to save, which is near what the spare cores allow: in a profile of that time no part had over a sixth of the CPU.
+- **The collectors' backlog.** Eight seconds of batches are sent again, and go first. They took 4 to 7 s to save, which is near what the spare cores allow: in a profile of that time no part had much over a sixth of the CPU.
   Queries wait meanwhile, and the clients then need 2 s to decode them. Only refusing the collectors would end that in 2 s.
-- **Where writes alone nearly fill the cores, it does not end.** Goodput fell from 600 batches a second to 250, while 5,000 repeats a second were refused at the port. Up to half of the writes that were let in ran out of time, and came again.
+- **Where writes alone nearly fill the cores, it does not end.** In a local run, goodput fell from 600 batches a second to 250, while 5,000 repeats a second were refused at the port. Up to half of the writes that were let in ran out of time, and came again.
   Only about half of a node's CPU takes turns, so the shares cannot give writes the rest. We printed each write's times at the door, and found no rule there that tells this from writes which are slow however few. Not mended.
 - **A short flood leaves a line** of two thirds of its writes' time, which is then served at full speed. `TestKnownBugTheBacklogOfAShortFloodOutlastsTwoSeconds` shows it.
 
