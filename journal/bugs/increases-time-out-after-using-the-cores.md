@@ -9,7 +9,7 @@
 **Fix.** A total or an increase takes one place for all its reads, at a gate that narrows while their calls wait in line. Its reads have its age. Its bulk calls are never refused, and the oldest go first.
 It gives up its place with its first rows, after 6 s, or when it calls a silent node. Queries of one meter, and those that a door has let in, pass as before.
 
-**Tests.** `TestQueriesOfManyReadsAreFinishedOrRefusedWhole` and `TestQueriesOfManyReadsForARangeThatIsDownHoldUpNoOthers`. The second caught the first version, in which a sound range's query waited 2.2 s behind those of a dead one.
+**Tests.** `TestQueriesOfManyReadsAreFinishedOrRefusedWhole`, in which 21 of a possible 300 are served without the gate, and `TestQueriesOfManyReadsForARangeThatIsDownHoldUpNoOthers`. The second caught the first version, in which a sound range's query waited 2.2 s behind those of a dead one.
 
 **Runs** of job `switch`, in turn on an idle machine of 32 cores, for seeds 101, 102 and 103. No answer was wrong. The first run without the gate was void, since its driver was 10.5 ms late.
 
