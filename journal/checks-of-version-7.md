@@ -89,6 +89,36 @@ The two single failures are the relay's accepted cost. The checker [has since be
 **`gateway` has not passed with the relay.** Both releases filled their cores as they grew to 340 ranges, and both then failed many calls. Its failures were not traced one by one.
 In its first four faults, 234 calls failed with the relay and 47 with 0.6.0, counting those that were not owed. The accepted cost is common under this load, in which most scattered writes correct something.
 
+### Three runs that failed at 42f04089
+
+The model that mended them ran all but the first three rows, so these too are no independent test. Each is `final-check FOLDER SEED NAME`, with the checker's excuses unchanged. No run had a wrong answer or a lost point.
+
+| commit | run | seed | cores | owed calls that failed |
+|---|---|---|---|---|
+| 42f04089 | `couriers` | 10721 | | **106** of 15,691 |
+| 42f04089 | `quick-couriers` | 10721 | | **47** of 14,861 |
+| 42f04089 | `gateway` | 10713 | 16 | **37** of 42,279, and 8 refusals were slow |
+| 42bbaf64 | `couriers` | 10721 | 4 | None of 14,813 |
+| 42bbaf64 | `quick-couriers` | 10721 | 4 | None of 14,717 |
+| 8065f49a | `couriers` | 11321 | 4 | None of 14,206 |
+| 8065f49a | `quick-couriers` | 11321 | 4 | None of 13,925 |
+| 8065f49a | `gateway` | 10713 | 8 | **7** of 42,250. No refusal was slow. |
+| 8065f49a | `gateway` | 11313 | 8 | **2** of 42,900: a write that waited past its deadline at a leader, while two nodes were cut from the clients, and a point in doubt that was found deleted, while two stuttered |
+
+The couriers' causes were [a node that went on gathering while cut off](bugs/a-node-that-was-cut-off-went-on-gathering.md), which has the runs that traced them, and [a leader's patience](bugs/a-small-piece-kept-large-ones-waiting.md).
+Six more cuts, three bridged and three one-way, failed none of 15,277 owed calls with `quick-couriers`. The slow refusals are put down to [a renewal of the write's time](bugs/one-moved-meter-put-off-a-503.md).
+
+**`gateway` still fails.** Before the mends of doubts and renewals, a run of three of its faults, twice each, failed 60 of 28,520 owed calls, partly beside builds on its cores. Sixteen were points in doubt under a delete.
+None of the seven that are left on seed 10713 timed out at a gatherer. They were read, and not traced:
+
+| fault | calls |
+|---|---|
+| Two nodes stutter | A write whose leader did not know the range's meters yet. A delete by meter, for which something "may have changed since it was prepared". |
+| A bridged cut | A write with no feeder, whose leader could not compare points. A witness that bridges a cut [leads until it heals](bugs/a-small-piece-kept-large-ones-waiting.md). |
+| Two nodes are cut from the clients | A contended write and a listing of feeders that timed out. Two points in doubt, one found deleted and one with another value. |
+
+At 8065f49a the simulator passed 100 new seeds each of `--gather` and `--carry`, with and without `--erase`.
+
 ## The whole suite
 
 | commit | result |
