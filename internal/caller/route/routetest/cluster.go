@@ -209,8 +209,10 @@ func (c *Cluster) Handle(addr string, method protocol.Method, request []byte) []
 		return [][]byte{Encode(c.write(addr, Decode[protocol.WriteRequest](request)))}
 	case protocol.MethodPin:
 		return [][]byte{Encode(c.pin(addr, Decode[protocol.PinRequest](request)))}
-	case protocol.MethodYield, protocol.MethodJoin, protocol.MethodCloseListing: // the model's ranges take no turns, and have no fences
+	case protocol.MethodYield, protocol.MethodJoin, protocol.MethodCloseListing, protocol.MethodCopySetting: // the model's ranges take no turns, and have no fences or copies
 		return [][]byte{Encode(&protocol.WriteResult{})}
+	case protocol.MethodSettings:
+		return [][]byte{Encode(&protocol.SettingsReply{})}
 	case protocol.MethodScan, protocol.MethodLookUp:
 		scan := Decode[protocol.ScanRequest](request)
 		if scan.ChangesSince != 0 {
