@@ -20,7 +20,7 @@ import (
 
 const (
 	historyBatchPoints = 100_000
-	// auditedMeters are read back where there are no feeders to ask for.
+	// auditedMeters are read back where there are no feeders to ask for, or where several shards write to each feeder.
 	auditedMeters = 20_000
 	// patience is how long loading and the final check go on repeating one failing request.
 	patience = time.Minute
@@ -170,10 +170,10 @@ func persist(ctx context.Context, request func(context.Context) error) (failures
 	}
 }
 
-// audit misses no reading that this shard had acknowledged, whatever the others have written or are still writing.
+// audit looks for the readings that this shard had acknowledged, whatever the others have written or are still writing.
 func (r *run) audit(ctx context.Context) *report.Audit {
 	r.log.Print("reading everything back")
-	all, dealt := r.auditFeeders(ctx), r.auditOf(ctx, r.live.DealtQueries())
+	all, dealt := r.auditFeeders(ctx), r.auditOf(ctx, r.live.DealtQueries(auditedMeters))
 	// Their points are counted by the shards that own their feeders.
 	all.Queries, all.Wrong, all.Unanswered = all.Queries+dealt.Queries, all.Wrong+dealt.Wrong, all.Unanswered+dealt.Unanswered
 	return all

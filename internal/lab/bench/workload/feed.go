@@ -129,12 +129,13 @@ func (f *Feed) position(meter, home int) (position int, ok bool) {
 // Covers reports whether the feed has every meter whose home is the feeder.
 func (f *Feed) Covers(feeder int) bool { return !f.dealt && f.dataset.Owns(feeder) }
 
-// DealtQueries asks for the live readings of each of the feed's meters, if those lie on other shards' feeders too.
+// DealtQueries asks for the live readings of the feed's share of so many of the fleet's meters, if those lie on other shards' feeders too.
 // No other shard knows which of them were acknowledged.
-func (f *Feed) DealtQueries() (queries []Query) {
+func (f *Feed) DealtQueries(count int) (queries []Query) {
 	from, to := f.Slots()
-	for position := f.first; f.dealt && position < f.end; position++ {
-		meter := f.meterAt(position)
+	sample := spread((count+f.dataset.Shards-1)/f.dataset.Shards, f.end-f.first)
+	for i := 0; f.dealt && i < sample.count; i++ {
+		meter := f.meterAt(f.first + sample.at(i))
 		queries = append(queries, Query{Index: meter, ID: f.dataset.Fleet.Meter(meter).Number, From: from, To: to})
 	}
 	return queries
