@@ -131,5 +131,3 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [Trying to break exchanges and pins](breaking-exchanges-and-pins.md) | What broke on real processes, and what held? |
 | | [Stale settings](stale-settings.md) | How does a node tell an outage of the settings from being cut off? |
 | | [Declarations](declarations.md) | Where do stated facts live, how does every query learn them, and what is left to guess? |
-
-A first form read back every meter, one query each. That added about 70 s to a run of 300,000 meters, so the drivers now share a sample of 20,000. A loss of other meters in a larger fleet shows only in the total of points.

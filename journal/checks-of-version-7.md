@@ -199,3 +199,6 @@ Each was a model that wrote none of the code, and had about 50 minutes on two to
 
 The two runs with bills, on seed 7812, failed 415 of 3,612 and 286 of 3,880 owed calls, and nothing else. They had 2.5 cores, with 9 to 17 threads waiting. `check --erase` was starved likewise, and was stopped.
 `TestNoCallFailsInARollingUpgrade` failed once at 42f04089, starved beside the whole suite, and then passed twice.
+
+**A tester of the operators' fixes,** at 60542a48, found three faults in the mends of import, one in that of pulls and one in that of credentials. It also found an [older one of accepted losses](bugs/an-accepted-loss-replaces-a-late-keepers-range.md).
+Its 29 episodes of shutdowns with old disks, 34 shutdowns under load and 54 mirrored pulls lost nothing. One lead was not followed: with unique ids, a pull that had lost its pins gave a reading's old value under one feeder, and its new one under another.

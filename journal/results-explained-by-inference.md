@@ -14,3 +14,5 @@ A trial shows that the cause gives such a result, and not that it gave that one.
 With `--whole-fleet`, a driver's final check read only its own feeders, where most readings are others'. A count after the last driver has ended would not do either, since batches that were given up and yet saved can make up for lost ones.
 So each driver now also reads back its own meters, against its record of acknowledgements. That needs no waiting for the others, and costs a query for each meter. It has not run on separate machines.
 `TestWritesThatAreLostOnAnotherDriversFeederAreFound` shows it.
+
+A first form read back every meter, one query each. That added about 70 s to a run of 300,000 meters, so the drivers now share a sample of 20,000. A loss of other meters in a larger fleet shows only in the total of points.
