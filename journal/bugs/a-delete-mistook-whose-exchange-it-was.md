@@ -23,30 +23,34 @@ A record that 0.6.0 spared outlasts its meter if its printed readings were corre
 
 ## A shifted refiling with no break
 
-A register that goes on across its exchange, and is refiled with an offset or in another unit, looked like a namesake. The delete took its exchange, and the step stayed measured without it.
+A register that goes on across its exchange, and is refiled with an offset or in another unit, looks like a namesake. The delete takes its exchange, and the step stays measured without it. This is **open**: a fix was made and taken back.
 
 | option | |
 |---|---|
 | Refuse a delete whenever another feeder has the register | With reused ids that is every delete by feeder. |
 | Keep every such record | An erased feeder would leave its exchanges wherever others share its ids. |
-| **Compare the steps** | A shift or a scale keeps their proportions, and two meters' hardly do. |
+| Compare the steps | A shift or a scale keeps their proportions. The wrong guess was that two meters' hardly do. |
 
-So a delete compares up to six readings around the exchange, at the times that both feeders have. If every difference agrees within a hundredth, it stores a print of the other feeder's reading **before** it removes any, so that a repeat finds it too.
-That print is salted. It keeps the record and marks the step, but never lets the exchange count: its two readings are in the old unit. A first try used a plain print, and only where a leg ran backwards. It left steps unmarked that came after the delete.
+Commit 23239da2 compared up to six readings around the exchange, at the times that both feeders had. If every difference agreed within a hundredth, it stored a salted print of the other feeder's reading, which kept the record and marked the step.
+Two tests had namesakes with the same even steps as the deleted meter, and were given uneven ones to pass. That was the warning, and it was missed.
 
-Two tests had namesakes with exactly the same even steps as the deleted meter, and the known bug's test differed from them only in its offset. Such readings now get the safe outcome, and those namesakes have uneven steps.
+**The regression** was found by a model testing that fix. Common times on one side of the exchange were enough, with any origin and scale, so any two registers that had each risen evenly over three readings matched.
+A delete gave its exchange to such a namesake, whose measured day of 48 kWh became an estimated 90,119.5. With random use that hit 3 to 32% of namesakes.
 
-**Cost.** The first look also reads the other feeders of shared ids, in the same scans.
+| option | |
+|---|---|
+| Demand uneven steps, on both sides | Not built. Meters that count whole units can still agree by chance over five steps, and there was no time to measure how often. It would also miss even refilings, and those whose step comes after the delete. |
+| **Take the fix back** | Namesakes are plain use, and a shifted refiling across an exchange with no break is rare. The two tests have their first inputs again. |
 
 ## What no rule can mend
 
 The bytes are those of the opposite case.
 
-- New values that keep neither the old ones, their proportions nor the exchange's break are a namesake's. So is a single step that is both shifted and scaled, as any step is of any other.
-  A delete also has no proportions to go by if it could not read the exchanges in time, and its readings are gone when it is repeated.
+- New values that keep neither the old ones nor the exchange's break may be a namesake's. An even register that is shifted has just the readings of a steady one.
 - A namesake whose later step could plausibly have passed through the exchange is marked. It has the inputs of a refiling with corrections, whose step comes after the delete: 10 and 60 for 100 and 101, and then 160.
   One has used 100, and the other 100.25. No measured figure is right for both, so the mark is the only right answer. To store the deleted readings' verdict would trade it for a wrong figure.
 
 **Tests.** `TestADeleteLeavesAnotherFeedersExchangeThatHasLostAllItsReadings`, `TestAnExchangeOutlastsARefilingThatShiftsItsValues` and `TestADeletedFeedersExchangeLeavesItsNamesakeMeasured` fail without the fixes.
 `TestTwoDeletesAtOnceLeaveNoExchangeOfAnErasedMeter`, `TestAnUnnotedExchangeGoesWithTheReadingsThatHaveItsPrints` and `TestReadingsThatAreRefiledWithSmallCorrectionsKeepTheirExchange` hold what must not change.
-`TestAnExchangeOutlastsAShiftedRefilingWithNoBreak` has the shifts, and `TestKnownBugADeletedFeedersExchangeMarksANamesakesPlausibleStep` the mark that remains.
+`TestADeleteGivesNoExchangeToASteadyNamesake` fails with the comparison of steps.
+`TestKnownBugAShiftedRefilingWithNoBreakLosesItsExchange` and `TestKnownBugADeletedFeedersExchangeMarksANamesakesPlausibleStep` show the two that remain.

@@ -36,9 +36,6 @@ func (c *Client) Delete(ctx context.Context, q plan.Select) error {
 	if err := c.uncoverNoCopy(ctx, &request); err != nil {
 		return NothingDeleted(err)
 	}
-	if err := c.followShifts(ctx, erased); err != nil {
-		return NothingDeleted(err)
-	}
 	if err = c.tellRanges(ctx, request).Err(); err == nil && unreadable != nil {
 		err = &write.EraseError{Left: unread, Touched: true, Cause: unreadable}
 	}
@@ -84,21 +81,6 @@ func (c *Client) recallExchanges(ctx context.Context, q *plan.Select) (erased ex
 		erased, _ = d.Recall()
 	}
 	return erased
-}
-
-// followShifts makes no call unless some exchange's readings have been refiled with other values.
-func (c *Client) followShifts(ctx context.Context, erased exchange.Erased) error {
-	if !erased.HasShifts() {
-		return nil
-	}
-	store, err := c.exchanges(ctx)
-	if err == nil {
-		err = exchange.Delete{Store: store, Erased: erased}.FollowShifts()
-	}
-	if err != nil {
-		return fmt.Errorf("keeping the exchanges of refiled readings: %w", write.CauseAlone(err))
-	}
-	return nil
 }
 
 // deleteExchanges follows the delete of the readings.

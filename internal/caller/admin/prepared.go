@@ -80,9 +80,6 @@ func (c *Client) prepareDelete(ctx context.Context, q plan.Select, fresh bool) (
 		if err := c.uncoverNoCopy(ctx, &request); err != nil {
 			return NothingDeleted(err)
 		}
-		if err := c.followShifts(ctx, erased); err != nil {
-			return NothingDeleted(err)
-		}
 		if err := c.useTickets(ctx, request, tickets); err != nil {
 			return deleteOutcome(err)
 		}

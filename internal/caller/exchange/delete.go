@@ -117,7 +117,7 @@ func (d Delete) remove(records []Record) error {
 	if err != nil || len(kept) == 0 {
 		return err
 	}
-	if err := d.edit(kept, func(r *Record) { r.Spared = true }); err != nil {
+	if err := d.noteSpared(kept); err != nil {
 		return err
 	}
 	// A delete of their heirs may have passed them over just before.
@@ -147,13 +147,13 @@ func (d Delete) eraseAmong(records []Record, doomed map[Place]bool) error {
 	return nil
 }
 
-// edit changes the notes of those of some ascending records that are still stored.
-func (d Delete) edit(records []Record, change func(*Record)) error {
-	for _, some := range Chunks(records, recordsPerWrite) {
+// noteSpared marks the records that are unchanged.
+func (d Delete) noteSpared(kept []Record) error {
+	for _, some := range Chunks(kept, recordsPerWrite) {
 		if err := d.amend(selectionOf(some), func() error { return nil }, func(stored []Record) (again []Record, _ error) {
 			for _, r := range stored {
 				if at, wanted := slices.BinarySearchFunc(some, r, Record.Compare); wanted && some[at].Equal(r) {
-					change(&r)
+					r.Spared = true
 					again = append(again, r)
 				}
 			}

@@ -7,20 +7,18 @@ import (
 	"meterline/internal/points/declared"
 )
 
-// Erased is what a delete's readings said about exchanges that may hold on several feeders. A delete that lacks it
-// only leaves more exchanges, once FollowShifts has passed.
+// Erased is what a delete's readings said about exchanges that may hold on several feeders. It is not stored, since a delete
+// that lacks it only leaves more exchanges.
 type Erased struct {
 	// home has the readings around the deleted feeders' own records.
 	home map[Place]Sides
 	// printed has the other feeders' records whose prints were among the readings.
 	printed map[Place]bool
-	// reprinted has the records whose readings another feeder has shifted or scaled, as FollowShifts is to store them.
-	reprinted map[Place]Record
 }
 
 // Recall comes before the readings are deleted.
 func (d Delete) Recall() (Erased, error) {
-	e := Erased{map[Place]Sides{}, map[Place]bool{}, map[Place]Record{}}
+	e := Erased{map[Place]Sides{}, map[Place]bool{}}
 	if len(d.Feeders) == 0 || d.IDs == declared.IDsUnique {
 		return e, nil
 	}
@@ -39,9 +37,7 @@ func (d Delete) Recall() (Erased, error) {
 				case len(m.Feeders) == 1 || !r.MayTravel(d.IDs):
 					continue
 				case d.takes(r.Feeder):
-					feeders = append([]string{r.Feeder}, slices.DeleteFunc(slices.Clone(m.Feeders), func(feeder string) bool {
-						return d.takes(feeder) || !r.Live() || r.bearsOn(feeder, d.IDs)
-					})...)
+					feeders = []string{r.Feeder}
 				case r.Spared || r.Prints == 0:
 					continue
 				}
@@ -55,12 +51,9 @@ func (d Delete) Recall() (Erased, error) {
 			return err
 		}
 		for i, f := range fits {
-			switch sides := around[places[i]]; {
-			case f.On == f.Feeder:
+			if sides := around[places[i]]; f.On == f.Feeder {
 				e.home[f.place()] = sides
-			case !d.takes(f.On):
-				e.noteImage(f, sides, d.mayFall(f.Channel))
-			case f.Prints.match(sides):
+			} else if f.Prints.match(sides) {
 				e.printed[f.place()] = true
 			}
 		}

@@ -54,8 +54,6 @@ const (
 	possible
 	// explaining: the step is also far more like its neighbours with the exchange than without.
 	explaining
-	// shifted: a delete has found it to have the register's steps, with other values.
-	shifted
 	// printed: the register has a reading that the exchange was declared beside.
 	printed
 )
@@ -168,8 +166,6 @@ func (m *Meter) closeness(f Fit, around Sides, ids declared.IDs, mayFall bool) c
 	near := took > 0 && moved <= slack*fastest*took
 	if matches {
 		return printed
-	} else if f.Prints.matchShifted(around) {
-		return shifted
 	}
 	if around.both() {
 		step, expected := around.After[0].Value-around.Before[0].Value, usual*took
@@ -205,7 +201,7 @@ func verdict(c closeness, there, home Sides, mayFall bool) Verdict {
 		return Unplaced
 	case !there.both() && c > distant && home.Unseen:
 		return Contested // it may be Inherited
-	case !there.both() && (c == distant || c == shifted || home.any()):
+	case !there.both() && (c == distant || home.any()):
 		return Pending
 	case !there.both():
 		return Inherited
@@ -217,7 +213,7 @@ func verdict(c closeness, there, home Sides, mayFall bool) Verdict {
 		return Twin
 	case !hasStep && c == printed:
 		return Inherited
-	case !hasStep && (c == shifted || c == explaining && !namesakes):
+	case !hasStep && c == explaining && !namesakes:
 		return Explained
 	case c == possible && namesakes:
 		return Unfit

@@ -68,7 +68,7 @@ func (d Delete) mayBeHeir(m *Meter, f Fit, there Sides) bool {
 			return r.Live() && r.Channel == f.Channel && from < r.Time && r.Time < to && r.bearsOn(f.On, d.IDs)
 		})
 	case Contested:
-		return breaks || there.Unseen || f.Prints.match(there) || f.Prints.matchShifted(there) || !d.Erased.showNamesake(f, there, d.mayFall(f.Channel))
+		return breaks || there.Unseen || f.Prints.match(there) || !d.Erased.showNamesake(f, there, d.mayFall(f.Channel))
 	}
 	return true
 }

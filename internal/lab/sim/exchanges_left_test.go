@@ -11,22 +11,18 @@ import (
 	"meterline/internal/points/plan"
 )
 
-// weekOf returns a feeder's increase over the week of the exchange.
-func (a *analyst) weekOf(s swapped, feeder string) (sum, marks float64) {
+// checkWeek fails unless a feeder's increase over the week of the exchange is measured.
+func (a *analyst) checkWeek(s swapped, feeder string, want float64) error {
 	const day = 24 * time.Hour
 	p := everyPlan(s.name)["increase of a span"]
 	p.Select.Feeders, p.Bucket.Every = []plan.FeederSpan{{First: feeder, Last: feeder}}, 7*day
 	p.Select.From, p.Select.To = swapTime-int64(2*day), swapTime+int64(5*day)
+	var sum, marks float64
 	a.interrupt(math.MaxInt, nil, func() (err error) {
 		sum, marks, err = a.figures(p)
 		return err
 	})
-	return sum, marks
-}
-
-// checkWeek fails unless that is measured.
-func (a *analyst) checkWeek(s swapped, feeder string, want float64) error {
-	if sum, marks := a.weekOf(s, feeder); sum != want || marks != 0 {
+	if sum != want || marks != 0 {
 		return fmt.Errorf("feeder %s has the increase %v for %v, and %v marks", feeder, sum, want, marks)
 	}
 	return nil
