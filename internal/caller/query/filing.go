@@ -126,9 +126,7 @@ func (f *filing) since() (c changed, err error) {
 			within.Span = mark.Span.Intersect(keys.NamedFeeders)
 		}
 		c.removed = append(c.removed, report.Record.DeletedSince(mark.Index, within)...)
-		for _, gone := range report.Record.Deletions(within) {
-			c.expired = max(c.expired, gone.To)
-		}
+		c.expired = max(c.expired, report.Record.Horizon(within))
 	})
 	if err == nil && len(c.down) > 0 && !f.partial {
 		return changed{}, fmt.Errorf("%w: cannot read %s: %s", route.ErrUnavailable, c.down[0].Span, c.down[0].Reason)

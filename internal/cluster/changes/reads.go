@@ -22,11 +22,23 @@ func (r *Record) DeletedSince(index uint64, within keys.Selection) []keys.Select
 	if r.Since > index && !within.Span.Empty() {
 		return []keys.Selection{within}
 	}
-	deletes := Record{Removed: slices.DeleteFunc(slices.Clone(r.Removed), func(removal Removal) bool {
-		return removal.Selection.Span == keys.Space(keys.SpacePoints)
-	})}
+	deletes := Record{Removed: slices.DeleteFunc(slices.Clone(r.Removed), Removal.isStep)}
 	return deletes.Deletions(within)
 }
+
+// Horizon returns the time before which steps of retention have removed a selection's points, or MinTime. DeletedSince may lack the deletes before it.
+func (r *Record) Horizon(within keys.Selection) int64 {
+	horizon := int64(keys.MinTime)
+	for _, removal := range r.Removed {
+		if gone, ok := Intersect(removal.Selection, within); ok && removal.isStep() {
+			horizon = max(horizon, gone.To)
+		}
+	}
+	return horizon
+}
+
+// isStep tells a step of retention by its span, which no split or blurring changes.
+func (r Removal) isStep() bool { return r.Selection.Span == keys.Space(keys.SpacePoints) }
 
 // WrittenSince is Reads in the same way.
 func (r *Record) WrittenSince(index uint64, within keys.Selection) []keys.Selection {

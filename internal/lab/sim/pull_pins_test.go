@@ -115,6 +115,27 @@ func TestAPullThatHasLostItsPinsGivesTheDeleteOfACorrectedPoint(t *testing.T) {
 	})
 }
 
+func TestAPullThatHasLostItsPinsBearsADeleteBesideAWrite(t *testing.T) {
+	script(t, func(w *world) {
+		m, points, lone := w.newMirror(), w.spread(), w.spread()[:1]
+		lone[0].Meter = "lone"
+		w.hireAdmin()
+		w.complain(w.write(w.clients[0], points))
+		w.complain(w.write(w.clients[0], lone))
+		w.complain(m.pullAround(func() {
+			w.restartEachCleanly()
+			meter := read.Request{Spans: []keys.Span{keys.Meter(lone[0].Feeder, lone[0].Meter)}, From: keys.MinTime, To: keys.MaxTime}
+			w.complain(w.await(func(then func(error)) { w.admin.delete(meter, then) }))
+			w.complain(w.write(w.clients[0], w.spread()))
+		}))
+		m.requireAll(points)
+		w.complain(m.catchUp())
+		if isIn(m.points, lone[0]) {
+			w.failf("the mirror keeps the deleted meter")
+		}
+	})
+}
+
 func TestAPullThatHasLostItsPinsFailsIfAReadingHasMoved(t *testing.T) {
 	script(t, func(w *world) {
 		j, m := w.newJoiners(declared.IDsUndeclared), w.caughtUpMirror()
