@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -169,4 +170,31 @@ func TestRunningClientsAndGatewaysFollowAChangeOfCredentials(t *testing.T) {
 	roots.AppendCertsFromPEM([]byte(secret(t, fresh, "admin", "ca.crt")))
 	g.web = &http.Client{Timeout: patience, Transport: asAdmin{&http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}, secret(t, fresh, "admin", "token")}}
 	eventually(t, "the gateway to serve", func() error { return g.get("/v1/points?meter=1").is(http.StatusOK, "00:00:10Z") })
+}
+
+func TestARunningGatewayHasTheRightsOfItsPresentToken(t *testing.T) {
+	c, visitor := startSecured(t)
+	own, line := filepath.Join(c.secrets, "gateway"), "p,feeder=1,meter=1 v=1 10"
+	full, admin := secret(t, own, "token"), []string{"Authorization", "Bearer " + secret(t, c.secrets, "admin", "token")}
+	give := func(token string) {
+		check(t, os.WriteFile(filepath.Join(own, "token.new"), []byte(token), 0o600))
+		check(t, os.Rename(filepath.Join(own, "token.new"), filepath.Join(own, "token")))
+	}
+	give(secret(t, c.secrets, "read", "token"))
+	g := c.startGateway(c.nodes[0], "--credentials", own)
+	isRefused := func() error {
+		answer := g.post(line, admin...)
+		return expect(answer.code >= 400 && strings.Contains(answer.text, "read right"), "a write gets %v", answer)
+	}
+	eventually(t, "a write to be refused", isRefused)
+
+	give(full)
+	eventually(t, "a write to be saved", func() error { return g.post(line, admin...).is(http.StatusNoContent) })
+	eventually(t, "a node to hear of the gateway", func() error {
+		knows := func(n *node) bool { return n.get("/v1/queries", admin...).is(http.StatusOK, g.addr) == nil }
+		return expect(knows(visitor) || slices.ContainsFunc(c.nodes, knows), "none has")
+	})
+	give(secret(t, c.secrets, "read", "token"))
+	eventually(t, "a write to be refused again", isRefused)
+	eventually(t, "a query", func() error { return g.get("/v1/points?meter=1", admin...).is(http.StatusOK, "00:00:10Z") })
 }

@@ -40,7 +40,9 @@ func ForGateway(dir string) (transport.Security, *Guard, error) {
 	}
 	security, guard, err := gatewayServer.load(dir)
 	if err == nil {
-		security.Token, err = readToken(dir)
+		var dial transport.Security
+		dial, err = ForClient(dir, "", security.DialTLS)
+		security.Token, security.Reread = dial.Token, dial.Reread
 	}
 	return security, guard, err
 }

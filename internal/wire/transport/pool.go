@@ -136,13 +136,13 @@ func (p *Pool) dial(addr string) *session {
 	return s
 }
 
-func (p *Pool) connect(addr string) (*wire, welcome, error) {
+func (p *Pool) connect(addr string, as Security) (*wire, welcome, error) {
 	if p.beforeDial != nil {
 		if err := p.beforeDial(addr); err != nil {
 			return nil, welcome{}, err
 		}
 	}
-	return p.security.dial(p.ctx, addr, callsPath)
+	return as.dial(p.ctx, addr, callsPath)
 }
 
 // retire gives a session no more calls.
@@ -196,5 +196,9 @@ func (p *Pool) watch(at time.Duration) {
 	p.mu.Unlock()
 	for _, s := range sessions {
 		s.watch(at)
+	}
+	token := p.security.inForce().Token
+	for _, s := range sessions {
+		s.retireUnless(token)
 	}
 }

@@ -19,8 +19,9 @@ type session struct {
 	connected atomic.Bool
 	// large counts its large calls.
 	large atomic.Int32
-	// out is set before connected.
-	out *outbox
+	// out, and the token that it was admitted by, are set before connected.
+	out   *outbox
+	token string
 
 	mu    sync.Mutex
 	clock remoteClock
@@ -42,9 +43,10 @@ type session struct {
 
 // run dials, hands out replies until the connection fails, and ends what is left.
 func (s *session) run() {
-	conn, server, err := s.pool.connect(s.addr)
+	security := s.pool.security.inForce()
+	conn, server, err := s.pool.connect(s.addr, security)
 	if err == nil {
-		s.out = &outbox{wire: conn, total: &s.pool.unsent}
+		s.out, s.token = &outbox{wire: conn, total: &s.pool.unsent}, security.Token
 		defer s.out.close()
 		defer context.AfterFunc(s.pool.ctx, func() { _ = conn.Close() })()
 		s.mu.Lock()
@@ -249,6 +251,16 @@ func (s *session) watch(at time.Duration) {
 	s.mu.Unlock()
 	if ping {
 		s.Flush()
+	}
+}
+
+// retireUnless keeps new calls from having the rights of a token that has been replaced.
+func (s *session) retireUnless(token string) {
+	if s.connected.Load() && s.token != token {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.retired = true
+		s.closeIfDone()
 	}
 }
 

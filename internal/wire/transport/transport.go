@@ -38,7 +38,7 @@ type Security struct {
 	DialTLS, ListenTLS *tls.Config
 	// Token is presented when dialling.
 	Token string
-	// Reread, if set, gives the DialTLS and Token in force for each new connection.
+	// Reread, if set, gives the DialTLS and Token in force for each new connection. A Pool also asks it every second, and retires the sessions of another Token.
 	Reread func() (*tls.Config, string)
 	// Admit judges a request to upgrade a connection. The other side is shown its error.
 	Admit func(*http.Request) (Access, error)
@@ -71,3 +71,12 @@ func (BusyError) Unwrap() []error { return []error{ErrOverloaded, ErrNotSent} }
 type notSent struct{ error }
 
 func (e notSent) Unwrap() []error { return []error{e.error, ErrNotSent} }
+
+// inForce returns it as Reread has it now, to stay so.
+func (s Security) inForce() Security {
+	if s.Reread != nil {
+		s.DialTLS, s.Token = s.Reread()
+		s.Reread = nil
+	}
+	return s
+}

@@ -95,9 +95,7 @@ func (s Security) dial(ctx context.Context, addr, path string) (*wire, welcome, 
 	}
 	defer context.AfterFunc(ctx, func() { _ = tcp.Close() })()
 
-	if s.Reread != nil {
-		s.DialTLS, s.Token = s.Reread()
-	}
+	s = s.inForce()
 	sock := newSocket(tcp)
 	if path == messagesPath {
 		sock.giveUpAfter(peerSilence)

@@ -18,6 +18,7 @@ const maxAnswerBytes = 16 << 20
 
 // Request makes one HTTP request of a node or a gateway, and decodes its JSON answer if it has one.
 func (s Security) Request(ctx context.Context, method, addr, path string, answer any) error {
+	s = s.inForce()
 	scheme := "http://"
 	if s.DialTLS != nil {
 		scheme = "https://"
