@@ -22,18 +22,18 @@ func TestTheRulesOfLinesTakeOneScan(t *testing.T) {
 		}
 		must(c.SetBuckets(ctx, client.Buckets{Names: []string{"raw"}, Orgs: []string{"grid"}}))
 		must(c.DeclareIgnoredTags(ctx, []string{"host"}))
-		want, err := c.BucketsInForce(ctx)
+		want, err := c.BucketsCache().Get(ctx, 0)
 		must(err)
 
 		scans := 0
 		defer f.beforeScans(func(*protocol.ScanRequest) { scans++ })()
 		ctx = c.WithRulesOfLines(ctx)
-		buckets, err := c.BucketsInForce(ctx)
+		buckets, err := c.BucketsCache().Get(ctx, 0)
 		must(err)
-		tags, err := c.IgnoredTagsInForce(ctx)
+		tags, err := c.IgnoredTagsCache().Get(ctx, 0)
 		must(err)
-		if scans != 1 || !buckets.Accepts("raw") || !reflect.DeepEqual(buckets, want) || !slices.Equal(tags, []string{"host"}) {
-			t.Errorf("%d scans gave %+v and %q", scans, buckets, tags)
+		if scans != 1 || !buckets.Value.Accepts("raw") || !reflect.DeepEqual(buckets, want) || !slices.Equal(tags.Value, []string{"host"}) {
+			t.Errorf("%d scans gave %+v and %q", scans, buckets, tags.Value)
 		}
 	})
 }

@@ -2,48 +2,60 @@ package setting
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
 )
 
 const (
-	// MaxAge is how soon a node follows a change that it can read.
+	// MaxAge is how soon a node follows a change.
 	MaxAge = readEvery + readPatience
 
 	readEvery    = 3 * time.Second
 	readPatience = 2 * time.Second
 )
 
-// Cache is one node's copy of a setting. However many ask, it has one read
-// under way for them at most, and it keeps the last value while reads fail.
+// Versioned is a value, with the Version of the setting that it comes from.
+type Versioned[T any] struct {
+	Version int64
+	Value   T
+}
+
+// StandIn is asked when a read has failed. What it returns brings an earlier value up to date, and must not block.
+type StandIn[T any] func(context.Context) (update func(last T) T, err error)
+
+// Cache is one node's copy of a setting. However many ask, it has one read under way for them at most.
 type Cache[T any] struct {
-	read func(context.Context) (T, error)
+	read    func(context.Context) (T, error)
+	standIn StandIn[T]
 
 	mu    sync.Mutex
 	value T
-	known bool
+	// asOf is a time at which the value was in force, or zero if there is none yet.
+	asOf time.Time
+	// tried is when the latest renewal that has ended began, and err is its outcome.
+	tried time.Time
 	err   error
-	// tried is when the latest read that has ended began, and valueAt when the one that gave the value did.
-	tried, valueAt time.Time
-	// done, unless nil, is closed when the read under way has ended.
-	done chan struct{}
+	// refreshing means that one is under way for those who ask. news is closed and replaced when any ends.
+	refreshing bool
+	news       chan struct{}
 }
 
 // NewCache returns a cache that reads nothing until it is asked.
-func NewCache[T any](read func(context.Context) (T, error)) *Cache[T] { return &Cache[T]{read: read} }
+func NewCache[T any](read func(context.Context) (T, error)) *Cache[T] { return NewCacheOr(read, nil) }
 
-// NewCacheOf returns one that begins with a value which has just been read.
-func NewCacheOf[T any](value T, read func(context.Context) (T, error)) *Cache[T] {
-	return &Cache[T]{read: read, value: value, known: true, tried: time.Now()}
+// NewCacheOr returns one that can outlast failed reads.
+func NewCacheOr[T any](read func(context.Context) (T, error), standIn StandIn[T]) *Cache[T] {
+	return &Cache[T]{read: read, standIn: standIn, news: make(chan struct{})}
 }
 
 // Kept is any Cache.
 type Kept interface {
-	renew(ctx context.Context, began time.Time)
+	renew(reading context.Context, began time.Time)
 }
 
-// KeepCurrent reads until ctx ends, so that what an outage leaves the node with is recent, and callers seldom wait.
+// KeepCurrent reads until ctx ends, so that callers seldom wait.
 // Every node does so at one range. So prepare, unless nil, makes one read for all the caches, and returns a context under which they use it.
 func KeepCurrent(ctx context.Context, prepare func(context.Context) context.Context, caches ...Kept) {
 	// Nodes that were started together would otherwise all ask at once.
@@ -53,9 +65,11 @@ func KeepCurrent(ctx context.Context, prepare func(context.Context) context.Cont
 		if prepare != nil {
 			reading = prepare(reading)
 		}
+		var renewals sync.WaitGroup
 		for _, c := range caches {
-			c.renew(reading, began)
+			renewals.Go(func() { c.renew(reading, began) })
 		}
+		renewals.Wait()
 		cancel()
 		select {
 		case <-time.After(wait - time.Since(began)):
@@ -64,51 +78,77 @@ func KeepCurrent(ctx context.Context, prepare func(context.Context) context.Cont
 	}
 }
 
-// Get returns the value as it was at most maxAge ago or, if a read as recent as that has failed, the last that was read.
-func (c *Cache[T]) Get(ctx context.Context, maxAge time.Duration) (value T, err error) {
+// Get returns the value as it was at most maxAge ago, and never an older one. It fails if a renewal that began after the call has.
+func (c *Cache[T]) Get(ctx context.Context, maxAge time.Duration) (none T, err error) {
 	asked := time.Now()
 	c.mu.Lock()
-	for c.tried.Before(asked.Add(-maxAge)) || !c.known && c.tried.Before(asked) {
-		if c.done == nil {
-			c.done = make(chan struct{})
+	for c.asOf.Before(asked.Add(-maxAge)) {
+		failure, news := c.err, c.news
+		if !c.tried.Before(asked) {
+			c.mu.Unlock()
+			return none, failure
+		}
+		if !c.refreshing {
+			c.refreshing = true
 			go c.refresh(context.WithoutCancel(ctx))
 		}
-		done := c.done
 		c.mu.Unlock()
 		select {
-		case <-done:
+		case <-news:
 		case <-ctx.Done():
-			return value, ctx.Err()
+			if failure != nil {
+				return none, fmt.Errorf("%w: %w", ctx.Err(), failure)
+			}
+			return none, ctx.Err()
 		}
 		c.mu.Lock()
 	}
 	defer c.mu.Unlock()
-	if !c.known {
-		return value, c.err
-	}
 	return c.value, nil
 }
 
 func (c *Cache[T]) refresh(ctx context.Context) {
 	began := time.Now()
-	ctx, cancel := context.WithTimeout(ctx, readPatience)
+	reading, cancel := context.WithTimeout(ctx, readPatience)
 	defer cancel()
-	c.renew(ctx, began)
+	update, asOf, err := c.fetch(reading, began)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	close(c.done)
-	c.done = nil
+	c.refreshing = false
+	c.note(began, update, asOf, err)
 }
 
-// renew makes a read, which is as of began. Its outcome never replaces that of a later one.
-func (c *Cache[T]) renew(ctx context.Context, began time.Time) {
-	value, err := c.read(ctx)
+func (c *Cache[T]) renew(reading context.Context, began time.Time) {
+	update, asOf, err := c.fetch(reading, began)
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.note(began, update, asOf, err)
+}
+
+// fetch makes a read, which is as of began. The stand-in has a time limit of its own.
+func (c *Cache[T]) fetch(reading context.Context, began time.Time) (update func(T) T, asOf time.Time, err error) {
+	value, err := c.read(reading)
+	c.mu.Lock()
+	known := !c.asOf.IsZero()
+	c.mu.Unlock()
+	if err == nil || !known || c.standIn == nil {
+		return func(T) T { return value }, began, err
+	}
+	asOf = time.Now()
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(reading), readPatience)
+	defer cancel()
+	update, err = c.standIn(ctx)
+	return update, asOf, err
+}
+
+// note needs the lock. No outcome replaces a later one.
+func (c *Cache[T]) note(began time.Time, update func(T) T, asOf time.Time, err error) {
 	if !began.Before(c.tried) {
 		c.tried, c.err = began, err
 	}
-	if err == nil && !began.Before(c.valueAt) {
-		c.value, c.known, c.valueAt = value, true, began
+	if err == nil && !asOf.Before(c.asOf) {
+		c.value, c.asOf = update(c.value), asOf
 	}
+	close(c.news)
+	c.news = make(chan struct{})
 }
