@@ -88,3 +88,35 @@ func TestReadingsThatAreRefiledWithSmallCorrectionsKeepTheirExchange(t *testing.
 		j.w.complain(a.checkExchange(s.name))
 	})
 }
+
+// Its steps are the deleted meter's, so it passes for a shifted refiling. That must cost a mark, and never a wrong figure.
+func TestKnownBugADeleteLeavesAnExchangeToANamesakeWithTheSameSteps(t *testing.T) {
+	t.Parallel()
+	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
+		j, a := w.newJoiners(declared.IDsUndeclared), &analyst{w: w, client: w.newClient()}
+		s := swapped{j, w.newClient(), j.point("", 1, 0).Series}
+		s.send("20", daily{-2: 100, -1: 101, 1: 102, 2: 103})
+		s.declareFor("20")
+		s.send("30", daily{-2: 70, -1: 71, 1: 72, 2: 73})
+		w.complain(a.checkWeek(s, "30", 3))
+		s.delete("20")
+		if sum, marks := a.weekOf(s, "30"); sum != 3 && marks == 0 {
+			w.failf("the namesake has a measured increase of %v", sum)
+		}
+		return a.checkWeek(s, "30", 3)
+	}))
+}
+
+// The new values keep neither the old ones nor their proportions, so they pass for a namesake's.
+func TestKnownBugARefilingWithOtherStepsLosesItsExchange(t *testing.T) {
+	t.Parallel()
+	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
+		j, a := w.newJoiners(declared.IDsUndeclared), &analyst{w: w, client: w.newClient()}
+		s := swapped{j, w.newClient(), j.point("", 1, 0).Series}
+		s.send("20", daily{-2: 100, -1: 101, 1: 102, 2: 103})
+		s.declareFor("20")
+		s.send("30", daily{-2: 9100, -1: 9101.25, 1: 9102, 2: 9103})
+		s.delete("20")
+		return a.checkExchange(s.name)
+	}))
+}
