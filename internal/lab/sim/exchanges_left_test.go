@@ -84,3 +84,29 @@ func TestReadingsThatAreRefiledWithSmallCorrectionsKeepTheirExchange(t *testing.
 		j.w.complain(a.checkExchange(s.name))
 	})
 }
+
+func TestADeleteLeavesNoExchangeToANamesakeWithTheSameSteps(t *testing.T) {
+	tellRefiling(t, undeclaredIDs, func(j *joiners, _ refiling) {
+		a, s := &analyst{w: j.w, client: j.w.newClient()}, swapped{j, j.w.newClient(), j.point("", 1, 0).Series}
+		s.send("20", daily{-2: 100, -1: 101, 1: 102, 2: 103})
+		s.declareFor("20")
+		s.send("30", daily{-2: 70, -1: 71, 1: 72, 2: 73})
+		j.w.complain(a.checkWeek(s, "30", 3))
+		s.delete("20")
+		j.w.complain(a.checkWeek(s, "30", 3))
+	})
+}
+
+// The new values keep neither the old ones nor their proportions, so they pass for a namesake's.
+func TestKnownBugARefilingWithOtherStepsLosesItsExchange(t *testing.T) {
+	t.Parallel()
+	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
+		j, a := w.newJoiners(declared.IDsUndeclared), &analyst{w: w, client: w.newClient()}
+		s := swapped{j, w.newClient(), j.point("", 1, 0).Series}
+		s.send("20", daily{-2: 100, -1: 101, 1: 102, 2: 103})
+		s.declareFor("20")
+		s.send("30", daily{-2: 9100, -1: 9101.25, 1: 9102, 2: 9103})
+		s.delete("20")
+		return a.checkExchange(s.name)
+	}))
+}
