@@ -4,14 +4,18 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"meterline/client"
+	"meterline/internal/caller/read"
 	"meterline/internal/lab/knownbug"
+	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
+	"meterline/internal/wire/protocol"
 )
 
 // A path has a letter for each quarter hour of a meter that draws 10: the feeder of its reading, a space for none,
@@ -160,4 +164,52 @@ func TestKnownBugALoadThatIsAwayWithinItsDeclaredIntervalCountsOnBothFeeders(t *
 		s, c := startWithPath(t, 4*quarter, path(stayOn("1", 48)+"222"+stayOn("1", 48)), noJitter)
 		knownbug.Shows(t, s.countsTwice(t, c, eachFeeder, 48, 52))
 	})
+}
+
+// Its outages have taught feeder 1 to hold over longer gaps.
+func TestKnownBugALoadWithNoIntervalAndSomeOutagesCountsOnBothFeedersForOneVisit(t *testing.T) {
+	before := stayOn("1", 70) + "  " + stayOn("1", 9) + "  " + stayOn("1", 5) + "   1111  111"
+	for _, rest := range []string{"22" + stayOn("1", 100), "2 " + stayOn("1", 100) + stayOn("2", 100)} {
+		onVirtualTime(t, func(t *testing.T) {
+			s, c := startWithPath(t, 0, path(before+rest), noJitter)
+			knownbug.Shows(t, s.countsTwice(t, c, eachFeeder, 100, 101))
+		})
+	}
+}
+
+func TestAStrayOfAUniqueIDCountsOnceHoweverManyFeedersItHasBeenOn(t *testing.T) {
+	for _, earlier := range []int{read.MaxOtherFeeders - 1, read.MaxOtherFeeders} {
+		onVirtualTime(t, func(t *testing.T) {
+			s, c := startWithPath(t, quarter, path(stayOn("1", 50)+"2"+stayOn("1", 50)), noJitter)
+			for i := range earlier {
+				s.Load(keys.Series{Feeder: fmt.Sprint(10 + i), Meter: "1", Channel: "kw"}, []int64{pathStart.AddDate(0, 0, i-100).UnixNano()}, []float64{10})
+			}
+			if measured, _ := s.sumsOf(t, c, eachFeeder, 49, 52); fmt.Sprint(measured) != "[10 10 10]" {
+				t.Errorf("after %d earlier feeders, %v is measured", earlier, measured)
+			}
+		})
+	}
+}
+
+// It reports on change, so many of its readings stand alone.
+func TestAMeterThatMovedForGoodHasNoReadingProbed(t *testing.T) {
+	r, irregular := rand.New(rand.NewPCG(1, 2)), ""
+	for len(irregular) < 1500 {
+		irregular += "1" + stayOn(" ", pickOf(r, 0, 0, 1, 3, 9, 20))
+	}
+	for _, move := range []int{100, 700, 1400} { // before, in and after the window
+		onVirtualTime(t, func(t *testing.T) {
+			s, c := startWithPath(t, 0, path(irregular[:move]+strings.ReplaceAll(irregular[move:], "1", "2")), noJitter)
+			probes := 0
+			stop := s.beforeScans(func(scan *protocol.ScanRequest) {
+				if digest.KindOf(scan.Digest) == digest.Probed {
+					probes += len(scan.Digest.Probes)
+				}
+			})
+			_, all := s.sumsOf(t, c, eachFeeder, 200, 1300)
+			if stop(); probes > 0 || slices.Max(all) == 0 {
+				t.Errorf("with a move in quarter %d, a total of up to %v took %d probes", move, slices.Max(all), probes)
+			}
+		})
+	}
 }

@@ -44,3 +44,17 @@ With a declared interval they are any turns, misses and values that are not vali
 | A day of 1,500 daily ones | 14, 15, 15 | 19, 20, 21 |
 
 So it costs about a third more. With undeclared ids and no declared interval, nothing has changed.
+
+## Three more, found by a model testing that fix
+
+**It made some totals slow.** With unique ids, 1,000 meters that report on change had moved once, before the window. A feeder's total of 25 days took 52 to 62 s, in place of 4 to 6.
+Many of their readings stand alone, and each was probed on both feeders. The costs above had no such meter.
+A stray needs a reading of its other feeders on each side. So one digest now gives their first and last times, and only the readings between those are probed. If that read has a gap, all are.
+To ask only whether they have any reading around the window would not do: the search begins 2.5 days before it, and these had moved two days before.
+The total took 2.9 and 2.1 s, in one run on eight shared cores. `TestAMeterThatMovedForGoodHasNoReadingProbed` counts probes, and had 114 before.
+A meter of that kind that is elsewhere both before and after the window still has each such reading probed, which was not timed.
+
+**A unique id with over 16 other feeders counted a stray twice,** as measured, since it was taken for namesakes. Its readings that stand alone are estimated now. `TestAStrayOfAUniqueIDCountsOnceHoweverManyFeedersItHasBeenOn`.
+
+**One visit of a lossy meter counts on both feeders,** which is still open. It has no declared interval, four short outages in a day, and then a visit of two readings, or of one and a miss.
+Its feeder holds over the visit as over the outages. So what remains is wider than was said above. `TestKnownBugALoadWithNoIntervalAndSomeOutagesCountsOnBothFeedersForOneVisit`.

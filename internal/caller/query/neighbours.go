@@ -54,7 +54,7 @@ func (s *straySearch) readNear(some []candidate) (*neighbours, error) {
 		var probes keys.Spans
 		for _, c := range some {
 			for _, feeder := range append([]string{c.lane.Feeder}, c.others...) {
-				probes = n.appendProbes(probes, c.on(feeder), c.time, neighbourRings[ring-1], neighbourRings[ring])
+				probes = n.appendProbes(probes, onFeeder(c.lane, feeder), c.time, neighbourRings[ring-1], neighbourRings[ring])
 			}
 		}
 		if err := n.read(s.run, s.total.Reach(), probes); err != nil {

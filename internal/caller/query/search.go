@@ -29,6 +29,8 @@ type stretch struct{ from, to int64 }
 
 func (a stretch) empty() bool { return a.from >= a.to }
 
+func (a stretch) overlaps(b stretch) bool { return max(a.from, b.from) < min(a.to, b.to) }
+
 func (a stretch) hull(b stretch) stretch {
 	if a.empty() {
 		return b

@@ -32,7 +32,7 @@ type straySearch struct {
 	bytes  int
 }
 
-// candidate is a reading that may stand alone, with the unmerged feeders of its id. They are nil if the directory cannot tell.
+// candidate is a reading that may stand alone, with the unmerged feeders of its id. They are nil if they cannot be looked into.
 type candidate struct {
 	filed
 	others []string
@@ -89,31 +89,32 @@ func (s *straySearch) lookIntoAll(rows *Reader) error {
 	return err
 }
 
-// lookInto reads all those readings of the series whose meters have been elsewhere.
+// lookInto judges those readings of the series that other feeders of their meters may hold over.
 func (s *straySearch) lookInto(batch []keys.Series) error {
 	others, err := s.othersOf(batch)
 	if err != nil || len(others) == 0 {
 		return err
 	}
-	listed := s.lone
-	for _, series := range batch {
-		if _, has := others[series]; has {
-			listed.Meters, listed.Listed = append(listed.Meters, keyOfMeter(series)), true
-		}
+	away, err := s.timesAway(others)
+	if err != nil {
+		return err
 	}
-	listed.Meters = slices.Compact(listed.Meters)
-	var spans keys.Spans
-	for _, few := range read.SpansByFeeder(listed.Meters) {
-		spans = append(spans, scan.SpansOfFew(metersIn(listed.Meters, few))...)
+	batch = slices.DeleteFunc(batch, func(own keys.Series) bool { return !away[own].overlaps(s.around) })
+	if len(batch) == 0 {
+		return nil
 	}
-	rows := s.run.read(read.Request{Spans: spans, Channels: s.total.Channels, From: s.around.from, To: s.around.to, Partial: s.total.Partial, Digest: &listed})
+	request := s.listing(batch, s.around, s.lone)
+	request.Partial = s.total.Partial
+	rows := s.run.read(request)
 	defer rows.Close()
 	var some []candidate
 	for err == nil && s.bytes <= OutageBytes && rows.Next() {
 		d := rows.Digested()
-		feeders, has := others[d.Series]
-		for i := 0; has && i < len(d.Rows); i++ {
-			some = append(some, candidate{filed{d.Series, d.Rows[i].Start}, feeders})
+		feeders, times := others[d.Series], away[d.Series]
+		for _, row := range d.Rows {
+			if times.from <= row.Start && row.Start < times.to {
+				some = append(some, candidate{filed{d.Series, row.Start}, feeders})
+			}
 		}
 		if len(some) >= straysPerLook {
 			err, some = s.judge(some), some[:0]
@@ -125,6 +126,61 @@ func (s *straySearch) lookInto(batch []keys.Series) error {
 	return s.judge(some)
 }
 
+// timesAway returns the times from each series' first reading on its other feeders to its last. No hold of theirs with a next reading lies outside.
+// They are all times if those feeders are unknown, or cannot be read.
+func (s *straySearch) timesAway(others map[keys.Series][]string) (map[keys.Series]stretch, error) {
+	var lanes []keys.Series
+	for own, feeders := range others {
+		for _, feeder := range feeders {
+			lanes = append(lanes, onFeeder(own, feeder))
+		}
+	}
+	extents, gaps, err := s.extentsOf(inKeyOrder(lanes))
+	away := map[keys.Series]stretch{}
+	for own, feeders := range others {
+		unseen := feeders == nil
+		for _, feeder := range feeders {
+			lane := onFeeder(own, feeder)
+			away[own], unseen = away[own].hull(extents[lane]), unseen || gapOver(gaps, lane) != nil
+		}
+		if unseen {
+			away[own] = stretch{keys.MinTime, keys.MaxTime}
+		}
+	}
+	return away, err
+}
+
+// extentsOf returns the times that some series' readings span within the total's reach.
+func (s *straySearch) extentsOf(lanes []keys.Series) (map[keys.Series]stretch, []scan.Gap, error) {
+	if len(lanes) == 0 {
+		return nil, nil, nil
+	}
+	defer s.run.heedsOwnGaps()() // by timesAway
+	reach, extents := s.total.Reach(), map[keys.Series]stretch{}
+	spec := digest.Spec{Kind: digest.Fringes, Window: digest.Window{From: reach.From, To: reach.To}, Group: digest.EachFeeder, Rules: s.total.Digest.Rules}
+	rows := s.run.readWhatIsLeft(s.listing(lanes, stretch{reach.From, reach.To}, spec))
+	for rows.Next() {
+		if d := rows.Digested(); len(d.Edges) > 0 {
+			extents[d.Series] = extents[d.Series].hull(stretch{d.Edges[0], d.Edges[len(d.Edges)-1] + 1})
+		}
+	}
+	gaps, err := rows.Outcome()
+	return extents, gaps, err
+}
+
+// listing asks for a digest of the meters of some series in key order.
+func (s *straySearch) listing(series []keys.Series, times stretch, spec digest.Spec) read.Request {
+	for _, each := range series {
+		spec.Meters = append(spec.Meters, keyOfMeter(each))
+	}
+	spec.Meters, spec.Listed = slices.Compact(spec.Meters), true
+	var spans keys.Spans
+	for _, few := range read.SpansByFeeder(spec.Meters) {
+		spans = append(spans, scan.SpansOfFew(metersIn(spec.Meters, few))...)
+	}
+	return read.Request{Spans: spans, Channels: s.total.Channels, From: times.from, To: times.to, Digest: &spec}
+}
+
 // metersIn takes ascending starts of meters' keys.
 func metersIn(meters []string, span keys.Span) []string {
 	from, _ := slices.BinarySearch(meters, span.Start.Series)
@@ -133,6 +189,7 @@ func metersIn(meters []string, span keys.Span) []string {
 }
 
 // othersOf leaves out the series that have no such feeder, or so many that their id is of namesakes. A total goes on without the directory.
+// The feeders are nil if that cannot tell, or a unique id has too many to read.
 func (s *straySearch) othersOf(batch []keys.Series) (map[keys.Series][]string, error) {
 	meters := make([]string, len(batch))
 	for i := range batch {
@@ -147,7 +204,7 @@ func (s *straySearch) othersOf(batch []keys.Series) (map[keys.Series][]string, e
 		apart := slices.DeleteFunc(slices.Clone(feeders[own.Meter]), func(feeder string) bool {
 			return feeder == own.Feeder || merges(s.total) && takesIn(s.total, feeder)
 		})
-		if s.lost.Overlaps(keys.Directory(own.Meter)) {
+		if s.lost.Overlaps(keys.Directory(own.Meter)) || len(apart) > read.MaxOtherFeeders && s.total.Digest.HasUniqueIDs() {
 			others[own] = nil
 		} else if len(apart) > 0 && len(apart) <= read.MaxOtherFeeders {
 			others[own] = apart
@@ -171,7 +228,7 @@ func (s *straySearch) judge(some []candidate) error {
 		}
 		strays, all := !seen || c.others == nil, []int64(nil)
 		for _, feeder := range c.others {
-			times, seen := near.around(c.on(feeder), c.time)
+			times, seen := near.around(onFeeder(c.lane, feeder), c.time)
 			holder, holds := holderOf(times, c.time, interval, spec.HasUniqueIDs())
 			// A holder that stands alone may be a stray too, and then one of the two must count.
 			stray.Sure = stray.Sure || seen && holds && spec.HasUniqueIDs() && !interval.StandsAlone(times, holder)
@@ -186,8 +243,8 @@ func (s *straySearch) judge(some []candidate) error {
 	return nil
 }
 
-func (c *candidate) on(feeder string) keys.Series {
-	return keys.Series{Feeder: feeder, Meter: c.lane.Meter, Channel: c.lane.Channel}
+func onFeeder(series keys.Series, feeder string) keys.Series {
+	return keys.Series{Feeder: feeder, Meter: series.Meter, Channel: series.Channel}
 }
 
 // holderOf returns the reading that holds over a time until the next, if one does. An id that may be a namesake's must also have missed one then.
