@@ -37,7 +37,8 @@ Without the fix, the process test gets 204 for the removed bucket. No cost was t
 ## What is left
 
 - After a change that ended as unknown, a node that is cut off with a range that missed it keeps the old list, and for up to 5 s after the cut heals. Only repeating the command ends that. No node spreads copies by itself.
-- Until `upgrade finish`, ranges can hold no copy, and nodes do as 0.6.0 did.
+- Until `upgrade finish`, ranges can hold no copy, so any that answers confirms the old list. A change from before the finish has no copy afterwards either.
+- A node that still runs 0.6.0 is taken at its word, even if it was [cut off during the finish](bugs/a-node-that-missed-the-finish-wrote-by-old-settings.md).
 - A range that an accepted loss marks may have lost its copy, so it does not answer until `loss resent` has given it one. If all ranges of points are marked and the first is down, HTTP writes get 503.
 - A write that was admitted within the five seconds is saved by the old list, however long that takes.
 

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 
 	"meterline/internal/base/format"
 	"meterline/internal/caller/remote"
@@ -71,18 +72,33 @@ func keepAsking(ctx context.Context, ask func() error) error {
 	return err
 }
 
-// settingCopies returns those of any one range. There are none before version 7.
-func (c *Client) settingCopies(ctx context.Context) (copies cluster.SettingCopies, err error) {
-	if format.Require(c.remote.Router(), format.V7{}.Version()) == nil {
-		copies, _, err = remote.AskAny(ctx, c.remote, func(ctx context.Context, addr string) (cluster.SettingCopies, error) {
-			var reply protocol.SettingsReply
-			if err := c.remote.Ask(ctx, addr, remote.QuickAnswer, protocol.MethodSettings, nil, &reply); err != nil {
-				return nil, err
+// settingCopies returns those of any one range. There are none before version 7, but only an answer shows that the cluster is still there.
+func (c *Client) settingCopies(ctx context.Context) (cluster.SettingCopies, error) {
+	copies, _, err := remote.AskAny(ctx, c.remote, func(ctx context.Context, addr string) (cluster.SettingCopies, error) {
+		var reply protocol.SettingsReply
+		if err := c.remote.Ask(ctx, addr, remote.QuickAnswer, protocol.MethodSettings, nil, &reply); err != nil {
+			if c.runsEarlierProgram(ctx, addr, err) {
+				return nil, nil
 			}
-			return reply.Copies, remote.FaultError(addr, reply.Fault)
-		})
-	}
+			return nil, err
+		}
+		return reply.Copies, remote.FaultError(addr, reply.Fault)
+	})
 	return copies, err
+}
+
+// runsEarlierProgram reports whether a call failed because a member runs 0.6.0. No upgrade is finished while such a one answers.
+// That release denies a call that it does not know, unless the caller has every right.
+func (c *Client) runsEarlierProgram(ctx context.Context, addr string, failure error) bool {
+	if !errors.Is(failure, route.ErrDenied) && !strings.Contains(failure.Error(), "unknown call") {
+		return false
+	}
+	hello, err := c.remote.Hello(ctx, addr)
+	return err == nil && hello.Settings.ID != "" && !c.knowsOfCopies()
+}
+
+func (c *Client) knowsOfCopies() bool {
+	return format.Require(c.remote.Router(), format.V7{}.Version()) == nil
 }
 
 // spreadBuckets follows a change of them.
@@ -136,6 +152,9 @@ func spread[T any](ctx context.Context, c *Client, name string, inForce func(con
 
 // outrankCopies is for when a loss may have taken the settings' last versions. Later changes must pass the copies, whatever the clocks say.
 func (c *Client) outrankCopies(ctx context.Context) error {
+	if !c.knowsOfCopies() {
+		return nil
+	}
 	copies, err := c.settingCopies(ctx)
 	if errors.Is(err, route.ErrUnavailable) {
 		return nil // the loss may have left no sound range

@@ -66,8 +66,10 @@ type divided struct {
 	tags           *setting.Cache[setting.Versioned[[]string]]
 }
 
-func tellDivided(t *testing.T, story func(*divided)) {
-	d := &divided{operator: new(operator)}
+func tellDivided(t *testing.T, story func(*divided)) { tellDividedOf(t, new(operator), story) }
+
+func tellDividedOf(t *testing.T, o *operator, story func(*divided)) {
+	d := &divided{operator: o}
 	d.run(t, 1, func() {
 		r := d.lastRange()
 		d.main, d.annex = slices.Concat(r.keepers, r.witnesses), []*machine{d.spare(), d.spare(), r.leader}
