@@ -1,12 +1,16 @@
 package tests
 
 import (
+	"cmp"
+	"fmt"
 	"os"
 	"testing"
+
+	"meterline/internal/lab/knownbug"
 )
 
 func (c *cluster) shutDown() {
-	check(c.t, c.command("shutdown").is(0, "stopped 5 nodes"))
+	check(c.t, c.command("shutdown").is(0, fmt.Sprintf("stopped %d nodes", len(c.nodes))))
 	for _, n := range c.nodes {
 		n.awaitLogged("the cluster is shut down")
 		n.awaitExit()
@@ -27,14 +31,36 @@ func TestAfterAShutdownTheClusterStartsWithAMachineMissing(t *testing.T) {
 	f.finish()
 }
 
-func TestAShutdownStopsANodeWithAFailedDisk(t *testing.T) {
-	c := startCluster(t, setup{})
+// failADisk returns the node, which leads a range of points.
+func (c *cluster) failADisk() *node {
 	c.fill(1)
 	faulty := c.settle()[0].leader
-	check(t, os.Rename(faulty.dir, faulty.dir+".moved"))
+	check(c.t, os.Rename(faulty.dir, faulty.dir+".moved"))
 	faulty.awaitMetric("meterline_disk_failures_total", positive)
-	c.awaitProblem("DEGRADED", faulty.name)
+	return faulty
+}
+
+func TestAShutdownStopsANodeWithAFailedDisk(t *testing.T) {
+	c := startCluster(t, setup{nodes: 6})
+	c.awaitProblem("DEGRADED", c.failADisk().name)
 	c.shutDown()
+}
+
+// The sixth node takes its seats.
+func TestKnownBugAShutdownPassesOverAFailedNodeThatHasBeenReplaced(t *testing.T) {
+	c := startCluster(t, setup{nodes: 6, flags: []string{"--repair-after", "2s"}})
+	faulty := c.failADisk()
+	others := without(c.nodes, faulty)
+	eventually(t, "its seats to be replaced", func() error {
+		s, err := c.status(others[0])
+		return cmp.Or(err, expect(s.Nodes == len(others) && s.RangesUnderReplicated+s.RangesUnavailable == 0, "the status is %+v", s))
+	})
+	done := c.command("shutdown")
+	check(t, done.is(0))
+	for _, n := range others {
+		n.awaitExit()
+	}
+	knownbug.Shows(t, expect(faulty.program.Failure() != nil, "a node still runs after: %s", done.text))
 }
 
 func TestAShutdownNamesAFrozenNode(t *testing.T) {

@@ -49,7 +49,7 @@ func (b *readingBook) disputedIn(gap scan.Gap) (disputed []point, err error) {
 	return disputed, nil
 }
 
-// readAroundDisputes requires all of an answer but the readings that may be marked, and returns those.
+// readAroundDisputes requires that each gap of an answer holds a reading that may be marked, and returns those.
 func (d *declarer) readAroundDisputes(c *client, request read.Request) (disputed []point, err error) {
 	request.Partial = true
 	if err := d.w.await(func(then func(error)) { c.query(request, then) }); err != nil {

@@ -137,3 +137,15 @@ func TestAStuckStepFailsNothingAtFirstAndThenServesNoLatePoint(t *testing.T) {
 		t.Errorf("reads fail once a step has been stuck for %v", stuckFor)
 	}
 }
+
+// Its lag leaves no time to spare, so points are served late rather than fail the reads of each election in the first range.
+func TestWithAShortPeriodAStuckStepOutlastsAnElection(t *testing.T) {
+	l := newLeader()
+	l.Held = *retain(protocol.Retention{Version: setAt, Period: time.Minute}, setAt).Retention
+	for l.Now < time.Minute && l.UnexpiredFrom() == 0 {
+		l.Now += time.Second
+	}
+	if late := l.Now - time.Second - protocol.RetentionLag(time.Minute); late != 15*time.Second {
+		t.Errorf("reads are served until the step is %v late", late)
+	}
+}
