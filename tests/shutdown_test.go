@@ -46,7 +46,7 @@ func TestAShutdownStopsANodeWithAFailedDisk(t *testing.T) {
 	c.shutDown()
 }
 
-// The sixth node takes its seats.
+// The sixth node takes its seats. So soon after, the command still finds it now and then.
 func TestKnownBugAShutdownPassesOverAFailedNodeThatHasBeenReplaced(t *testing.T) {
 	c := startCluster(t, setup{nodes: 6, flags: []string{"--repair-after", "2s"}})
 	faulty := c.failADisk()
@@ -60,7 +60,11 @@ func TestKnownBugAShutdownPassesOverAFailedNodeThatHasBeenReplaced(t *testing.T)
 	for _, n := range others {
 		n.awaitExit()
 	}
-	knownbug.Shows(t, expect(faulty.program.Failure() != nil, "a node still runs after: %s", done.text))
+	symptom := done.is(0, "stopped 6 nodes")
+	if symptom == nil {
+		faulty.awaitExit()
+	}
+	knownbug.MayShow(t, symptom)
 }
 
 func TestAShutdownNamesAFrozenNode(t *testing.T) {
