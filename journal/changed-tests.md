@@ -852,7 +852,7 @@ The newest route's floor still counts, as does that of every seat in its epoch, 
 
 | change | verdict |
 |---|---|
-| The shutdown with a failed disk has five nodes, and had six. | Stricter: the node must exit. The old test, unchanged on six nodes, no longer showed the bug in 4 runs of 4, so the size hid nothing. What is left needs the seats to be replaced first, which it never waited for. It has six again, and `TestKnownBugAShutdownPassesOverAFailedNodeThatHasBeenReplaced` shows the rest. It did in 18 runs of 20, so it is marked as showing now and then. |
+| The shutdown with a failed disk has five nodes, and had six. | Stricter: the node must exit. The old test, unchanged on six nodes, no longer showed the bug in 4 runs of 4, so the size hid nothing. What is left needs the seats to be replaced first, which it never waited for. It has six again, and `TestKnownBugAShutdownPassesOverAFailedNodeThatHasBeenReplaced` shows the rest. It did in 18 runs of 20, and in 5 of 20 on busier cores, so it is marked as showing now and then. Its wait for the replacement may end too early. |
 | Three known bugs of shutdowns, and one of pulls, became stories. | Stricter: eight seeds, more restarts, the late machine must be replaced in the end, and the pull must have every point. |
 | The late correction, merged twins, the refiled point in doubt and the purge became ordinary tests. | As strict or more. The first also requires its refusal, and the last its value. |
 | The shifted refiling became an ordinary test. | It keeps the old case and demand, and also requires a mark. It leaves out a single step that is both shifted and scaled. |
