@@ -136,6 +136,7 @@ At 8065f49a the simulator passed 100 new seeds each of `--gather` and `--carry`,
 | b374147 | The first with the relay. Four of the simulator's tests failed: one of copies, one of an overloaded range, and a seed each of gathering and of couriers. The first test was wrong, and the others found bugs. `TestLossOfTheFirstRangeCanBeAcceptedAfterAMove` failed too, and **its cause is not known:** the command repeated its order for its whole 45 s, and the test cut off the error. It then passed 24 runs of 24 on busy cores, and now prints the end of a failed command. The rolling upgrade's test found [a bug in the generator](bugs/a-later-field-moved-earlier-ones.md). Other work shared this run's cores, 1,000 seeds that were started by mistake among it. |
 | 42f0408 | Passed in 1,106 s, and then failed on a machine half as fast: `TestAWritesTimeoutCountsFromItsLastProgress` watched the real clock under the race detector. The client's tests now run on virtual time. |
 | 16f11dd | Passed, in 1,265 s on 24 cores. |
+| 70404f1 | One test failed, which reads the source: a scan of several settings named the first in a way that it does not allow. The run was stopped before its last stage ended. |
 
 **A rolling upgrade from 4dd2912e** passed on seed 1, at 2b0f21cc. On seed 2, at 9433f4fc, 1,955 owed calls failed, and nothing else. They began before any node was upgraded, at a load of 300, so starvation is inferred. On four cores apart from the suite's, seed 2 passed with these fixes: 30 replacements, and none of 63,905 owed calls failed.
 

@@ -77,11 +77,14 @@ func (c *Cluster) WithSettings(ctx context.Context, names ...string) context.Con
 	if read, ok := ctx.Value(settingsKey{}).(*settingsScan); ok && slices.Equal(read.names, names) {
 		return ctx
 	}
-	span := keys.Setting(names[0])
-	for _, name := range names[1:] {
-		if own := keys.Setting(name); own.Start.Less(span.Start) {
+	var span keys.Span
+	for i, name := range names {
+		switch own := keys.Setting(name); {
+		case i == 0:
+			span = own
+		case own.Start.Less(span.Start):
 			span.Start = own.Start
-		} else if span.End.Less(own.End) {
+		case span.End.Less(own.End):
 			span.End = own.End
 		}
 	}
