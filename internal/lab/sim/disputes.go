@@ -10,6 +10,7 @@ import (
 	"meterline/internal/caller/scan"
 	"meterline/internal/caller/settle"
 	"meterline/internal/points/declared"
+	"meterline/internal/points/keys"
 )
 
 // A reading that gets two values while a command ends ids per feeder keeps both, and is marked until it is written again.
@@ -49,17 +50,30 @@ func (b *readingBook) disputedIn(gap scan.Gap) (disputed []point, err error) {
 	return disputed, nil
 }
 
-// readAroundDisputes requires that each gap of an answer holds a reading that may be marked, and returns those.
+// readAroundDisputes requires that each gap of an answer holds readings that may be marked, and returns those.
+// A gap is the hull of a range's marks, so all else in it must be served whole.
 func (d *declarer) readAroundDisputes(c *client, request read.Request) (disputed []point, err error) {
 	request.Partial = true
 	if err := d.w.await(func(then func(error)) { c.query(request, then) }); err != nil {
 		return nil, err
 	}
+	var rest keys.Spans
 	for _, gap := range c.gaps {
 		some, err := d.book.disputedIn(gap)
-		if disputed = append(disputed, some...); err != nil {
+		if err != nil {
 			return nil, err
 		}
+		disputed, rest = append(disputed, some...), append(rest, gap.Span)
+	}
+	for _, p := range disputed {
+		rest = rest.Without(keys.Span{Start: p.key(), End: p.key().Next()})
+	}
+	if len(rest) == 0 {
+		return disputed, nil
+	}
+	request = read.Request{From: request.From, To: request.To, Spans: rest.Disjoint()}
+	if err := d.w.await(func(then func(error)) { c.query(request, then) }); err != nil {
+		return nil, fmt.Errorf("reading beside the disputed readings: %w", err)
 	}
 	return disputed, nil
 }

@@ -526,7 +526,14 @@ func (w *world) refoundOnce(lost *cluster.Descriptor) (order protocol.ForgetRequ
 	return order
 }
 
+func (w *world) noteRefounding(order *protocol.Refounding) {
+	if order != nil && order.Span.Start == keys.Everything.Start {
+		w.rootEpoch = order.Epoch
+	}
+}
+
 func (w *world) giveOrder(order *protocol.ForgetRequest) {
+	w.noteRefounding(order.Refound)
 	for _, m := range w.running() {
 		m.now(func() { m.node.Seats.Forget(m.clock(), order) })
 	}

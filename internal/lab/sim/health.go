@@ -35,7 +35,7 @@ func (w *world) trouble() string {
 		next = route.Span.End
 		for _, m := range w.running() {
 			// A keeper that is behind knows only an old floor. But a first range that was founded again has begun a new log.
-			if own, _ := m.node.Seats.Route(route.ID); route.ID != cluster.RootRange || own.Epoch >= route.Epoch {
+			if own, _ := m.node.Seats.Route(route.ID); route.ID != cluster.RootRange || own.Epoch >= min(route.Epoch, w.rootEpoch) {
 				route.Floor = max(route.Floor, own.Floor)
 			}
 		}

@@ -234,6 +234,7 @@ func (p *port) take(x *exchange) {
 		var request protocol.ForgetRequest
 		m.decode(x, &request)
 		onLoop(func() {
+			m.w.noteRefounding(request.Refound)
 			m.node.Forget(m.clock(), &request)
 			x.answer(new(protocol.Fault))
 		})

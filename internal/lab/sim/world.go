@@ -127,6 +127,8 @@ type world struct {
 	finishOrdered bool
 	// lossAccepted lifts the checks that need three copies.
 	lossAccepted bool
+	// rootEpoch is the one in which the first range was founded again, with a new log.
+	rootEpoch uint64
 }
 
 // Counts says how often each kind of thing happened.
