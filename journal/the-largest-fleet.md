@@ -76,3 +76,12 @@ Eight had one request get no answer for a whole minute, since a loader sets no l
 So it is not known whether presplitting the directory helps or harms, nor whether a node can hold a write for a minute. The next run should limit each try, and dump the stacks of a node that does not answer.
 
 The main job was not repeated. These runs used 436 core-hours.
+
+## On 240 servers
+
+**The questions, written before the run.** 120 servers have shown neither failure, and 120 processes on three cores show only that the cores are full.
+240 is about the most that the tunnel links in advance, so they show the store without the silent links, at half the cost.
+
+1. Does presplitting the directory help a load by district, or harm it? One build has a switch for it, and runs with and without in turn.
+2. Does any node hold a write? Each try now has 20 s, and the loader logs how far it got. A node dumps its stacks once a write has been with it for 18 s.
+3. Does a cold start collapse there? If so, is more saved when clients let in more carried writes at once, or fewer?
