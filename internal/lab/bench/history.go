@@ -24,6 +24,8 @@ const (
 	auditedMeters = 20_000
 	// patience is how long loading and the final check go on repeating one failing request.
 	patience = time.Minute
+	// tryPatience is how long a loader waits for one node's answer, before it turns to another.
+	tryPatience = patience / 3
 	// endOfTime is later than any run.
 	endOfTime meters.Slot = 800_000_000
 )
@@ -117,7 +119,7 @@ func (r *run) mark(ctx context.Context, channel meters.Channel, at meters.Slot) 
 	batch := r.store.writer.NewBatch()
 	batch.Add(workload.Series{Feeder: markFeeder, Meter: uint32(r.config.Shard), Channel: channel},
 		[]int64{at.Start()}, []float64{r.config.Fingerprint()})
-	if _, err := persist(ctx, batch.Send); err != nil || r.store.flush == nil {
+	if _, err := persist(ctx, within(tryPatience, batch.Send)); err != nil || r.store.flush == nil {
 		return err
 	}
 	return r.store.flush(ctx)
@@ -144,7 +146,7 @@ func (r *run) loadHistory(ctx context.Context) error {
 			for _, stretch := range stretches {
 				points += s.emitter.Stretch(s.batch, stretch)
 			}
-			failures, err := persist(loading, s.batch.Send)
+			failures, err := persist(loading, within(tryPatience, s.batch.Send))
 			retries.Add(failures)
 			r.written.Add(int64(points))
 			return err
@@ -167,6 +169,15 @@ func persist(ctx context.Context, request func(context.Context) error) (failures
 		if err == nil || errors.Is(err, client.ErrDenied) || ctxtime.Sleep(ctx, 200*time.Millisecond) != nil {
 			return failures, err
 		}
+	}
+}
+
+// within limits each try of a request, as a collector does. One silent connection would otherwise use up all the patience.
+func within(limit time.Duration, request func(context.Context) error) func(context.Context) error {
+	return func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, limit)
+		defer cancel()
+		return request(ctx)
 	}
 }
 
