@@ -38,6 +38,8 @@ type Window struct {
 	endedAt time.Duration
 
 	heardAt, narrowedAt, congestedUntil time.Duration
+	// longLineUntil is a while after the node was last congested with a wait of Silence or more.
+	longLineUntil time.Duration
 	// Calls that left before overtakenFrom have been passed by a prompt answer.
 	overtakenFrom time.Duration
 	// lateShare is that of recent answers.
@@ -160,6 +162,12 @@ func (w *Window) Congested(now time.Duration) bool {
 	return w.congestedUntil > 0 && now < w.congestedUntil+4*Memory
 }
 
+// FarBehind reports whether the node has lately been congested often, or with a long line. A few prompt answers say so at any burst of other work.
+func (w *Window) FarBehind(now time.Duration) bool {
+	const often = 0.25
+	return now < w.longLineUntil || w.Congested(now) && w.lateShare > often
+}
+
 // Leave gives up a place, or the wait for one. It may be repeated.
 func (w *Window) Leave(now time.Duration, t *Ticket) {
 	if t.list != nil {
@@ -229,7 +237,9 @@ func (w *Window) Answered(now, sentAt, delay time.Duration, congested bool) {
 	// Where answers are few, each says more.
 	weight := min(max(float64(now-w.heardAt)/float64(Memory), 1.0/16), 1.0/2)
 	if w.heardAt, w.usual = now, w.usual+(took-w.usual)/16; congested {
-		w.congestedUntil = now + Memory
+		if w.congestedUntil = now + Memory; max(took, delay) >= Silence {
+			w.longLineUntil = now + 5*Memory
+		}
 	}
 	if congested || delay > late {
 		w.heldUp(now, sentAt, weight, congested)

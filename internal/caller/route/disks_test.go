@@ -177,7 +177,14 @@ func TestSlowScansAmongPromptOnesAreNotRaced(t *testing.T) {
 	}
 }
 
-// The other keepers have lately been congested, so none is raced against it.
+func farBehindIf(is bool, answer callertest.Reply) callertest.Reply {
+	if is {
+		answer.Takes, answer.Report = flow.Silence, flow.Report{Explained: flow.Silence, Congested: true}
+	}
+	return answer
+}
+
+// The other keepers have lately been far behind, so none is raced against it.
 func TestAKeeperThatFailsSlowlyLeavesTimeForTheOthers(t *testing.T) {
 	refusal := func(after time.Duration) callertest.Reply {
 		return callertest.Reply{Takes: after, Frames: [][]byte{routetest.Encode(&protocol.ScanFrame{Fault: protocol.Fault{Code: protocol.Overloaded}})}}
@@ -194,8 +201,7 @@ func TestAKeeperThatFailsSlowlyLeavesTimeForTheOthers(t *testing.T) {
 		w := coldWorld(t)
 		w.Serve = func(call *route.Call) callertest.Reply {
 			answer := w.Honest(call)
-			answer.Report.Congested = call.Addr != w.Addrs[0]
-			return answer
+			return farBehindIf(call.Addr != w.Addrs[0], answer)
 		}
 		for feeder := range diskNodes {
 			w.Expect(callertest.Feeders(feeder, feeder))
@@ -236,8 +242,7 @@ func TestAQueryGoesOnWhenSlowKeepersTurnItAwayLate(t *testing.T) {
 	w := coldWorld(t)
 	w.Serve = func(call *route.Call) callertest.Reply {
 		answer := w.Honest(call)
-		answer.Report.Congested = call.Addr == w.Addrs[2]
-		return answer
+		return farBehindIf(call.Addr == w.Addrs[2], answer)
 	}
 	for feeder := range diskNodes {
 		w.Expect(callertest.Feeders(feeder, feeder))
@@ -250,4 +255,37 @@ func TestAQueryGoesOnWhenSlowKeepersTurnItAwayLate(t *testing.T) {
 		return callertest.Reply{Takes: late - w.Time, Frames: [][]byte{routetest.Encode(&protocol.ScanFrame{Fault: protocol.Fault{Code: protocol.Behind, Message: "its disk is slow"}})}}
 	}
 	w.Expect(callertest.Feeders(0, 0))
+}
+
+// On a small machine, any burst of writes makes a few answers congested.
+func TestAFullKeepersQueriesGoToPeersThatAreSeldomCongested(t *testing.T) {
+	for name, full := range map[string]func(callertest.Reply) callertest.Reply{
+		"refuses": func(callertest.Reply) callertest.Reply { return callertest.Reply{Busy: flow.MaxPause} },
+		"hangs":   func(answer callertest.Reply) callertest.Reply { answer.Takes = time.Minute; return answer },
+	} {
+		w := coldWorld(t)
+		w.RestartClient(route.Config{Patience: 3 * time.Second})
+		answers := map[string]int{}
+		w.Serve = func(call *route.Call) callertest.Reply {
+			answer := w.Honest(call)
+			if call.Method != protocol.MethodScan {
+				return answer
+			} else if call.Addr == w.Addrs[0] {
+				return full(answer)
+			}
+			answer.Report.Congested = answers[call.Addr]%20 == 0
+			answers[call.Addr]++
+			return answer
+		}
+		failed := 0
+		var last error
+		for _, k := range w.offer(50, 20*time.Second, func(int) read.Request { return callertest.Feeders(0, 0) }) {
+			if err := k.Op.Err(); err != nil {
+				failed, last = failed+1, err
+			}
+		}
+		if failed > 0 {
+			t.Errorf("when it %s, %d of 1,000 queries failed, the last with: %v", name, failed, last)
+		}
+	}
 }

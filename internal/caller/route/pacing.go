@@ -189,7 +189,7 @@ func (c *Call) Busy(now, retryAfter time.Duration) (again bool) {
 	r := c.env.Router
 	r.mu.Lock()
 	c.window().Renew(now, &c.ticket)
-	c.window().Answered(now, c.SentAt, 0, true)
+	c.window().Answered(now, c.SentAt, retryAfter, true)
 	c.env.entrance.renew(now)
 	c.sound(now, true)
 	pause := flow.Backoff(2*retryAfter, c.refusals, r.rand.Float64())
@@ -255,11 +255,11 @@ func (r *Router) WithRoom(addrs []string, class flow.Class) []string {
 	return slices.DeleteFunc(addrs, func(addr string) bool { return r.health.node(addr).windows[class].Waiting() > 0 })
 }
 
-// Uncongested cuts addrs down to the nodes that have not lately said that a class is behind.
-func (r *Router) Uncongested(now time.Duration, addrs []string, class flow.Class) []string {
+// KeepingUp cuts addrs down to the nodes that have not lately been far behind with a class.
+func (r *Router) KeepingUp(now time.Duration, addrs []string, class flow.Class) []string {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return slices.DeleteFunc(addrs, func(addr string) bool { return r.health.node(addr).windows[class].Congested(now) })
+	return slices.DeleteFunc(addrs, func(addr string) bool { return r.health.node(addr).windows[class].FarBehind(now) })
 }
 
 // Afford reports whether the budget has room for a hedge or another round of tries, and if so pays for it.

@@ -460,12 +460,12 @@ func (l *leg) relief(keepers []string) []string {
 	return l.spare(r.WithRoom(keepers, l.class()))
 }
 
-// spare cuts keepers down to those that may take a busy one's work. If that is dear, they must be idle.
+// spare cuts keepers down to those that may take a busy one's work. If that is dear, they must be keeping up with their own.
 func (l *leg) spare(keepers []string) []string {
 	if !l.isDearToRace() {
 		return keepers
 	}
-	return l.env.Router.Uncongested(l.env.Now, keepers, l.class())
+	return l.env.Router.KeepingUp(l.env.Now, keepers, l.class())
 }
 
 // unheard reports whether the newest call's node has said nothing since it was made.
