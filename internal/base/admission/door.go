@@ -228,6 +228,12 @@ func (p *Pass) Age() time.Duration {
 	return p.door.now() - p.ticket.Began
 }
 
+func (p *Pass) timeLeft() time.Duration {
+	p.door.mu.Lock()
+	defer p.door.mu.Unlock()
+	return p.ticket.Deadline - p.door.now()
+}
+
 // Delayed implements flow.Pass.
 func (p *Pass) Delayed(wait time.Duration) {
 	p.door.mu.Lock()

@@ -205,12 +205,29 @@ func (t *Turn) take(untilPoll time.Duration) {
 		granted, since, written := make(chan struct{}), g.now(), g.written.Load()
 		g.queue.Resume(since, t.class, waiter{granted: granted})
 		g.mu.Unlock()
-		if <-granted; t.pass != nil {
+		if t.await(granted); t.pass != nil {
 			t.pass.waitedForCore(g.now()-since, time.Duration(g.written.Load()-written)/time.Duration(g.cores))
 		}
 	}
 	t.began = g.now()
 	t.pollAt = t.began + untilPoll
+}
+
+// await waits for a core. A large write gives way as Bulk only until its time is up. It must then be refused, and on a full node could wait a minute for that.
+func (t *Turn) await(granted chan struct{}) {
+	if g := t.gate; t.class == flow.Bulk && t.pass != nil && t.pass.door.class == flow.Write {
+		select {
+		case <-granted:
+		case <-time.After(t.pass.timeLeft()):
+			g.mu.Lock()
+			if g.queue.Withdraw(flow.Bulk, func(w waiter) bool { return w.granted == granted }) {
+				t.class = flow.Write
+				g.queue.Push(g.now(), t.class, waiter{granted: granted})
+			}
+			g.mu.Unlock()
+		}
+	}
+	<-granted
 }
 
 // next charges the time used, and returns the job that has the core now. If there is none, the core has been passed on.

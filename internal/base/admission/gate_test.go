@@ -103,3 +103,38 @@ func TestAnalysisGivesWaySoonerOnlyWhileSmallWorkComes(t *testing.T) {
 		})
 	}
 }
+
+func TestALargeWriteGivesWayOnlyUntilItsTimeIsUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const allowed = 3 * time.Second
+		g := NewGate()
+		g.cores = 1
+		began := time.Now()
+		// Other work takes a minute of the core, and a large write's share is next to nothing.
+		var others sync.WaitGroup
+		for _, class := range []flow.Class{flow.Write, flow.Write, flow.Bulk, flow.Bulk, flow.Bulk} {
+			others.Go(func() {
+				for time.Since(began) < time.Minute {
+					turn := g.Enter(class)
+					time.Sleep(10 * time.Millisecond)
+					turn.Leave()
+				}
+			})
+		}
+		defer others.Wait()
+		synctest.Wait()
+		pass, err := NewDoor(flow.Write).Enter(t.Context(), Visit{}, began.Add(allowed))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer pass.End()
+		turn := g.EnterWith(flow.Bulk, pass)
+		defer turn.Leave()
+		for range 20 {
+			turn.Aside(func() {})
+		}
+		if took := time.Since(began); took < allowed || took > allowed+time.Second/2 {
+			t.Errorf("its last step came after %v", took)
+		}
+	})
+}

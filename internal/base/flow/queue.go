@@ -1,6 +1,9 @@
 package flow
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Queue holds a node's work that awaits a core. Each class is first in, first out, and
 // the classes share the cores by the time that they have used (start-time fair queueing).
@@ -92,6 +95,16 @@ func (q *Queue[T]) Resume(now time.Duration, c Class, work T) {
 		copy(waiting[1:], waiting)
 		waiting[0].work = work
 	}
+}
+
+// Withdraw takes some work out of a class, and reports whether it was still waiting.
+func (q *Queue[T]) Withdraw(c Class, is func(T) bool) bool {
+	k := &q.classes[c]
+	at := slices.IndexFunc(k.jobs[k.first:], func(j job[T]) bool { return is(j.work) })
+	if at >= 0 {
+		k.jobs, q.size = slices.Delete(k.jobs, k.first+at, k.first+at+1), q.size-1
+	}
+	return at >= 0
 }
 
 // Pop returns the work to do next. The caller reports the time that it took to Charge.
