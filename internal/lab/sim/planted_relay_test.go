@@ -144,6 +144,10 @@ var relayBugs = []plantedBug{
 		new: "if !BUG {\ns.closeToAdds()\n}", story: "TestALateAddBringsNoExpiredPointBack",
 	},
 	{
+		name: "judge a point in doubt behind a change of the retention", file: "node/replica/overtaken.go", old: "s.leader.retaining > 0",
+		new: "!BUG && s.leader.retaining > 0", story: "TestAPointInDoubtThatHasExpiredIsNotStoredBehindALongerRetention",
+	},
+	{
 		name: "spare a write that has missed a step of the retention", file: "node/replica/overtaken.go", old: "|| w.Since < s.state.Erased.Expired",
 		new: "|| !BUG && w.Since < s.state.Erased.Expired", story: "TestALateWriteBringsNoExpiredPointBack",
 	},

@@ -41,6 +41,8 @@ type leader struct {
 
 	// changing is the proposal of the one change that is not yet applied, and split that of the latest split.
 	changing, split uint64
+	// retaining counts the changes of the retention that it has proposed, and not yet applied.
+	retaining int
 	// changeAt is when the latest entry other than point writes was proposed.
 	changeAt time.Duration
 	// siblingSafe is the latest split whose right half is known to have its floor.
@@ -359,6 +361,9 @@ func (s *seat) proposeCommand(command *rangestate.Command) bool {
 	}
 	// Another pass would only propose it again, and be declined for as long as this turn lasts.
 	if declined == nil {
+		if command.Change.Action == rangestate.Retain {
+			s.leader.retaining++
+		}
 		s.touch()
 	}
 	return declined == nil
@@ -366,6 +371,9 @@ func (s *seat) proposeCommand(command *rangestate.Command) bool {
 
 func (s *seat) proposalApplied(command *rangestate.Command, effect *rangestate.Effect) {
 	s.fencesApplied(command)
+	if c := command.Change; c != nil && c.Action == rangestate.Retain && s.state.Applied.Term == s.leader.term {
+		s.leader.retaining--
+	}
 	switch {
 	case command.Change == nil:
 		s.writesApplied(command.Proposal, effect.Verdicts)

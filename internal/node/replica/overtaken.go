@@ -65,6 +65,8 @@ func (s *seat) orderOfAdds(w *Write, commit uint64) ordering.Order {
 	switch {
 	case s.leader.deletes.Proposal() != 0:
 		return ordering.InALaterEntry
+	case w.Adds.InDoubt && s.leader.retaining > 0: // a point that has expired passes as harmless, which a longer retention would undo
+		return ordering.InALaterEntry
 	case w.isGathered() && s.followsClosing():
 		return ordering.AfterThoseInFlight
 	}
