@@ -202,11 +202,12 @@ The two runs with bills, on seed 7812, failed 415 of 3,612 and 286 of 3,880 owed
 `TestNoCallFailsInARollingUpgrade` failed once at 42f04089, starved beside the whole suite, and then passed twice.
 
 **A tester of the operators' fixes,** at 60542a48, found three faults in the mends of import, one in that of pulls and one in that of credentials. It also found an [older one of accepted losses](bugs/an-accepted-loss-replaces-a-late-keepers-range.md).
-Its 29 episodes of shutdowns with old disks, 34 shutdowns under load and 54 mirrored pulls lost nothing. One lead was not followed: with unique ids, a pull that had lost its pins gave a reading's old value under one feeder, and its new one under another.
+Its 29 episodes of shutdowns with old disks, 34 shutdowns under load and 54 mirrored pulls lost nothing. With unique ids, a pull that had lost its pins gave a reading's old value under one feeder, and its new one under another.
+That was later forced, by a correction between the two reads, and breaks no promise: each value was acknowledged, the correction overlapped the pull, and the next pull gave the new value under both. `TestTheNextPullMendsAReadingThatOneWithoutPinsGaveWithTwoValues` holds that.
 
 **A tester of the write path's fixes,** at 514f988c, found that the mend for shifted refilings gave exchanges to plain namesakes, so it was reverted. In seven fault runs, with 25 million checks of keys, nothing deleted, expired or corrected came back, and nothing vanished.
 At a load of 170, five corrections ended as unknown over 34 stops by SIGTERM, and `forget --accept-loss` took over 40 s four times. Neither was repeated on free cores.
-One lead was only read: a point in doubt that is judged while a longer retention is proposed, and not yet applied, might be stored again after it has expired.
+One lead, of a point in doubt beside a longer retention, was [a bug](bugs/a-point-in-doubt-outlasted-its-expiry.md).
 
 **A tester of the fixes of queries and settings,** at 473c46a7, found that a node which misses `upgrade finish` keeps old settings, two more strays that count twice, and a total that had become ten times slower. Its 5,600 totals and increases beside kills had no wrong row.
 Once `upgrade finish` did not end in 150 s, while a node was cut off from its peers but not from the command. That was not followed up.

@@ -13,6 +13,7 @@ import (
 	"meterline/internal/caller/settle"
 	"meterline/internal/node/pins"
 	"meterline/internal/node/replica"
+	"meterline/internal/points/batch"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
@@ -147,6 +148,33 @@ func TestAPullThatHasLostItsPinsFailsIfAReadingHasMoved(t *testing.T) {
 			w.failf("the pull ends with %v", err)
 		}
 		w.complain(m.catchUp())
+	})
+}
+
+// A pull is no snapshot, so it may meet a reading before its correction on one feeder, and after it on another.
+func TestTheNextPullMendsAReadingThatOneWithoutPinsGaveWithTwoValues(t *testing.T) {
+	script(t, func(w *world) {
+		second := keys.Feeders("30", "30")
+		w.splitAt(pointsRange, second.Start)
+		j, m := w.newJoiners(declared.IDsUnique), w.newMirror()
+		j.declare(1, declared.IDsUnique)
+		old, refiled := j.point("20", 0, 1), j.point("30", 0, 1)
+		write := func(p point, value float64) {
+			j.mustWriteBatch(func(points *batch.Builder) { points.Add([]byte(p.Key()), p.time, value) })
+		}
+		write(old, 1)
+		write(refiled, 1)
+		w.complain(m.pullSomeAround(-1, second, func() {
+			w.until("the first feeder is given", func() bool { return isIn(m.points, old) })
+			w.restartEachCleanly()
+			write(refiled, 2)
+		}))
+		if m.points[old] != 1 || m.points[refiled] != 2 {
+			w.failf("the story is stuck before a pull gives two values: %v", m.points)
+		}
+		if w.complain(m.catchUp()); m.points[old] != 2 || m.points[refiled] != 2 {
+			w.failf("the mirror keeps an old value: %v", m.points)
+		}
 	})
 }
 
