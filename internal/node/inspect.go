@@ -62,6 +62,9 @@ func (n *Node) Roster(request *protocol.RosterRequest) protocol.RosterReply {
 	if !request.Load.IsZero() {
 		format.Put(&reply.Load, protocol.Load{Share: n.machine.Load, Cores: n.machine.Cores, Leads: n.machine.Leads, Busiest: n.Seats.Busiest()})
 	}
+	if span, asked := request.LeadsTo.Get(); asked {
+		_ = reply.Leads.Set(n, protocol.Leads{Seeds: n.seeds.addrs, Left: n.Seats.LeftIn(span)}) // one that has yet to join has left no range
+	}
 	if n.alone { // the caller would go on to the original
 		reply.Linked = nil
 		for i := range seats {

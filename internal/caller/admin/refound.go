@@ -20,6 +20,7 @@ import (
 // It fails while there are any, so the caller repeats it.
 //
 // Every seat's node must answer. No survivor is left to tell a silent one of the loss, so those could later serve the range among themselves.
+// The last route that is known may not be the range's last, so every other node of which there is word must answer too, or be named.
 func (c *Client) refoundLostRanges(ctx context.Context, names []string, ordered time.Time) (unfinished error) {
 	nodes, err := c.roster(ctx, protocol.RosterRequest{Extents: true, Silent: true})
 	if err != nil {
@@ -38,11 +39,22 @@ func (c *Client) refoundLostRanges(ctx context.Context, names []string, ordered 
 				unfinished = cmp.Or[error](unfinished, remote.Unavailable(fmt.Sprintf("no node has a log of %s, or knows which nodes had", gap.Span)))
 				continue
 			}
-			lost = c.unknownRangeAt(ctx, gap, nodes, names)
+			lost = nil
+		}
+		leads, err := c.leadsTo(ctx, gap.Span)
+		if err != nil {
+			return err
+		} else if lost == nil {
+			lost = c.unknownRangeAt(ctx, gap, nodes, leads.withoutSilentSeeds(names))
 		}
 		if silent := nodes.silentIn(lost); len(silent) > 0 {
 			unfinished = remote.Unavailable(fmt.Sprintf("%s cannot be given up while %s may still hold it; start them with their data, "+
 				"or wipe their disks and start nodes of those names with empty folders, on any machines", nameOfLost(lost), strings.Join(silent, ", ")))
+			continue
+		}
+		if late := c.mayBeLate(ctx, leads, nodes, lost, names); len(late) > 0 {
+			unfinished = remote.Unavailable(fmt.Sprintf("%s cannot be given up, since it may have moved to a machine that is silent and was not named: %s; "+
+				"start each, or name it too if it is gone for good", nameOfLost(lost), strings.Join(late, ", ")))
 			continue
 		}
 		request := &protocol.ForgetRequest{Refound: new(gap.Refounding(&lost.Descriptor))}

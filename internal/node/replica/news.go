@@ -260,6 +260,16 @@ func (h *Host) Route(id cluster.RangeID) (cluster.Route, bool) {
 	return tombstone.Known, buried
 }
 
+// LeftIn returns the ranges in a span that this node has left, as they were then.
+func (h *Host) LeftIn(span keys.Span) (left []cluster.Descriptor) {
+	for _, id := range slices.Sorted(maps.Keys(h.tombstones)) {
+		if known := h.tombstones[id].Known; known.Span.Overlaps(span) {
+			left = append(left, known.Descriptor)
+		}
+	}
+	return left
+}
+
 // maxSuccessors bounds the addresses that Successors returns.
 const maxSuccessors = 4 * cluster.Voters
 

@@ -134,6 +134,8 @@ type RosterRequest struct {
 	BalanceVersion int64
 	// Load asks for that.
 	Load format.Field[format.V6, Flag]
+	// LeadsTo asks for Leads to whoever may hold those keys.
+	LeadsTo format.Field[format.V7, keys.Span]
 }
 
 // RosterReply is one node's part.
@@ -161,6 +163,15 @@ type RosterReply struct {
 	CopyProblem string
 	Disk        DiskState
 	Load        format.Field[format.V6, Load]
+	Leads       format.Field[format.V7, Leads]
+}
+
+// Leads are a node's word of others that outlasts a blackout, as its routes may not.
+type Leads struct {
+	// Seeds are the addresses in its --join.
+	Seeds []string
+	// Left are the ranges in which it has given up a seat, as they were then.
+	Left []cluster.Descriptor
 }
 
 // DiskState is what a node knows of how far its own disk has got, and its partners' disks.

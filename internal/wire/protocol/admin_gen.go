@@ -760,6 +760,118 @@ func (z KeptApart) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Leads) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Seeds"
+	o = append(o, 0x82, 0xa5, 0x53, 0x65, 0x65, 0x64, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Seeds)))
+	for za0001 := range z.Seeds {
+		o = msgp.AppendString(o, z.Seeds[za0001])
+	}
+	// string "Left"
+	o = append(o, 0xa4, 0x4c, 0x65, 0x66, 0x74)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Left)))
+	for za0002 := range z.Left {
+		o, err = z.Left[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Left", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Leads) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Seeds":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Seeds")
+				return
+			}
+			if zb0002 > zb6b23df6limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Seeds) >= int(zb0002) {
+				z.Seeds = (z.Seeds)[:zb0002]
+			} else {
+				z.Seeds = make([]string, zb0002)
+			}
+			for za0001 := range z.Seeds {
+				z.Seeds[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Seeds", za0001)
+					return
+				}
+			}
+		case "Left":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Left")
+				return
+			}
+			if zb0003 > zb6b23df6limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Left) >= int(zb0003) {
+				z.Left = (z.Left)[:zb0003]
+			} else {
+				z.Left = make([]cluster.Descriptor, zb0003)
+			}
+			for za0002 := range z.Left {
+				bts, err = z.Left[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Left", za0002)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Leads) Msgsize() (s int) {
+	s = 1 + 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Seeds {
+		s += msgp.StringPrefixSize + len(z.Seeds[za0001])
+	}
+	s += 5 + msgp.ArrayHeaderSize
+	for za0002 := range z.Left {
+		s += z.Left[za0002].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *LeaveReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 6
@@ -2892,48 +3004,50 @@ type plainRosterReply RosterReply
 
 // MarshalMsg implements msgp.Marshaler
 func (z *RosterReply) MarshalMsg(b []byte) ([]byte, error) {
-	if z.Load.IsZero() {
+	if z.Load.IsZero() && z.Leads.IsZero() {
 		return (*plainRosterReply)(z).MarshalMsg(b)
 	}
-	return format.AppendExtended(b, (*plainRosterReply)(z), format.SlotOf(&z.Load))
+	return format.AppendExtended(b, (*plainRosterReply)(z), format.SlotOf(&z.Load), format.SlotOf(&z.Leads))
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *RosterReply) UnmarshalMsg(b []byte) ([]byte, error) {
 	var unset RosterReply
 	z.Load = unset.Load
+	z.Leads = unset.Leads
 	if !format.IsExtended(b) {
 		return (*plainRosterReply)(z).UnmarshalMsg(b)
 	}
-	return format.ReadExtended(b, (*plainRosterReply)(z), format.SlotOf(&z.Load))
+	return format.ReadExtended(b, (*plainRosterReply)(z), format.SlotOf(&z.Load), format.SlotOf(&z.Leads))
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RosterReply) Msgsize() int {
-	return format.SizeExtended((*plainRosterReply)(z), format.SlotOf(&z.Load))
+	return format.SizeExtended((*plainRosterReply)(z), format.SlotOf(&z.Load), format.SlotOf(&z.Leads))
 }
 
 type plainRosterRequest RosterRequest
 
 // MarshalMsg implements msgp.Marshaler
 func (z *RosterRequest) MarshalMsg(b []byte) ([]byte, error) {
-	if z.Load.IsZero() {
+	if z.Load.IsZero() && z.LeadsTo.IsZero() {
 		return (*plainRosterRequest)(z).MarshalMsg(b)
 	}
-	return format.AppendExtended(b, (*plainRosterRequest)(z), format.SlotOf(&z.Load))
+	return format.AppendExtended(b, (*plainRosterRequest)(z), format.SlotOf(&z.Load), format.SlotOf(&z.LeadsTo))
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *RosterRequest) UnmarshalMsg(b []byte) ([]byte, error) {
 	var unset RosterRequest
 	z.Load = unset.Load
+	z.LeadsTo = unset.LeadsTo
 	if !format.IsExtended(b) {
 		return (*plainRosterRequest)(z).UnmarshalMsg(b)
 	}
-	return format.ReadExtended(b, (*plainRosterRequest)(z), format.SlotOf(&z.Load))
+	return format.ReadExtended(b, (*plainRosterRequest)(z), format.SlotOf(&z.Load), format.SlotOf(&z.LeadsTo))
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RosterRequest) Msgsize() int {
-	return format.SizeExtended((*plainRosterRequest)(z), format.SlotOf(&z.Load))
+	return format.SizeExtended((*plainRosterRequest)(z), format.SlotOf(&z.Load), format.SlotOf(&z.LeadsTo))
 }
