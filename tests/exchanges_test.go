@@ -92,6 +92,38 @@ func TestADeleteTakesTheExchangeOfItsOwnReadings(t *testing.T) {
 	c.wantExchanges("")
 }
 
+// The new meter reads 8 higher, which is no break. So under feeder 14 the register would pass for a namesake.
+func TestADeleteIsRefusedWhileShiftedOrScaledReadingsWouldLoseTheirExchange(t *testing.T) {
+	c := startCluster(t, setup{})
+	const declare = "declare exchange --meter 2 --channel e.kwh --time 2026-01-01T12:30:00Z --feeder "
+	for _, refiled := range []struct {
+		scale, shift int64
+		answer, left string
+		increase     float64
+	}{
+		{40, 0, "14 --final 200500 --initial 200820", "14,2,e.kwh,2026-01-01T12:30:00Z,200500,200820\n", 960},
+		{1, 9000, "14 --final 14012.5 --initial 14020.5", "14,2,e.kwh,2026-01-01T12:30:00Z,14012.5,14020.5\n", 24},
+		{1, 9000, "7 --withdraw", "", 32},
+	} {
+		c.fileExchanged("7")
+		check(t, c.say(declare+"7 --final 5012.5 --initial 5020.5").is(0))
+		check(t, c.nodes[0].post(hourlyLines("2", func(h int64) int64 { return refiled.scale*(5000+h+h/13*8) + refiled.shift })).is(http.StatusNoContent))
+
+		old := client.Query{Feeders: []client.FeederSpan{client.Feeder("7")}}
+		check(t, expect(c.say("delete --feeder 7 --yes").is(0) != nil, "the delete has passed"))
+		_, err := c.db.PrepareDelete(t.Context(), old)
+		check(t, expect(errors.Is(err, client.ErrInvalid) && strings.Contains(err.Error(), `declare the exchange for feeder "14"`), "the delete is prepared with %v", err))
+		points, err := c.db.Count(t.Context(), old)
+		check(t, expect(err == nil && points == 25, "%d points are left: %v", points, err))
+
+		check(t, c.say(declare+refiled.answer).is(0))
+		check(t, c.say("delete --feeder 7 --yes").is(0))
+		c.wantExchanges(refiled.left)
+		c.wantIncrease(refiled.increase, 0)
+		check(t, c.say("delete --meter 2 --yes").is(0))
+	}
+}
+
 func TestAnExchangeOutlastsTheRefilingOfTheReadingsBeforeIt(t *testing.T) {
 	c := startRefiled(t, "unique", "14")
 	earlier := strings.SplitAfter(hourlyLines("2", func(h int64) int64 { return 5000 + h }), "\n")[:13]

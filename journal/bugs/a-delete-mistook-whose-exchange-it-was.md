@@ -23,7 +23,7 @@ A record that 0.6.0 spared outlasts its meter if its printed readings were corre
 
 ## A shifted refiling with no break
 
-A register that goes on across its exchange, and is refiled with an offset or in another unit, looks like a namesake. The delete takes its exchange, and the step stays measured without it. This is **open**: a fix was made and taken back.
+A register that goes on across its exchange, and is refiled with an offset or in another unit, looks like a namesake. The delete takes its exchange, and the step stays measured without it. A first fix was taken back, and the second [mends a part](#refusing-the-delete).
 
 | option | |
 |---|---|
@@ -39,8 +39,28 @@ A delete gave its exchange to such a namesake, whose measured day of 48 kWh beca
 
 | option | |
 |---|---|
-| Demand uneven steps, on both sides | Not built. Meters that count whole units can still agree by chance over five steps, and there was no time to measure how often. It would also miss even refilings, and those whose step comes after the delete. |
+| Demand uneven steps, on both sides | Left for later. Meters that count whole units can still agree by chance over five steps. It would also miss even refilings, and those whose step comes after the delete. |
 | **Take the fix back** | Namesakes are plain use, and a shifted refiling across an exchange with no break is rare. The two tests have their first inputs again. |
+
+## Refusing the delete
+
+The stricter rule asks for common times on both sides, three steps that agree within a hundredth, and steps and paces that differ by over a tenth. So it includes the exchange's own step, and only an exchange with no break can match at all.
+Of 20,000 random pairs of such registers that count whole units, 489 matched with half a unit in a mean step, 4 with two units, and none with 20 or 2,000. That is too many to hand the exchange on.
+
+| option, where the rule matches | |
+|---|---|
+| Store a print, as before | A namesake's figure is spoilt. So is the refiled one's: the exchange has the old unit, and gave an estimated 1,087.5 for 48. One print also served only one of two feeders. |
+| Take it, and say so | A delete over HTTP or from Go has no place for a note, and a script reads none. Not built. |
+| **Refuse, and name the meter and both ways on** | Chosen. It stores nothing and changes no figure. A wrong guess costs the withdrawal of an exchange that was to go anyway. |
+
+It refuses only where the exchange would have gone. The first draft took uneven paces for enough, and so refused a namesake with equal steps of which one spanned two days. `TestADeleteLeavesNoExchangeToANamesakeWithTheSameSteps` caught that, and is unchanged.
+The draft's advice to withdraw the exchange on the other feeder could not be followed, since it does not hold there.
+
+**Cost.** One more read of the other feeders' readings, only for exchanges with uneven steps and no break. It was not timed.
+
+**Still open** are even registers, refilings with other steps, those whose step comes after the delete, and a delete that gives up its first look.
+
+**Runs.** The finder's script with steady namesakes passes, as does its control. Its script of a scaled refiling to two feeders now meets the refusal, and so cannot tell. A copy that follows the advice gets a measured 48, also in the control. Sixty seeds of the simulated operator met no refusal.
 
 ## What no rule can mend
 
@@ -52,5 +72,5 @@ The bytes are those of the opposite case.
 
 **Tests.** `TestADeleteLeavesAnotherFeedersExchangeThatHasLostAllItsReadings`, `TestAnExchangeOutlastsARefilingThatShiftsItsValues` and `TestADeletedFeedersExchangeLeavesItsNamesakeMeasured` fail without the fixes.
 `TestTwoDeletesAtOnceLeaveNoExchangeOfAnErasedMeter`, `TestAnUnnotedExchangeGoesWithTheReadingsThatHaveItsPrints` and `TestReadingsThatAreRefiledWithSmallCorrectionsKeepTheirExchange` hold what must not change.
-`TestADeleteGivesNoExchangeToASteadyNamesake` fails with the comparison of steps.
+`TestADeleteGivesNoExchangeToASteadyNamesake` fails with the first comparison of steps. `TestADeleteIsRefusedWhileShiftedOrScaledReadingsWouldLoseTheirExchange` and `TestFewNamesakesPassForAnImage` have the refusal.
 `TestKnownBugAShiftedRefilingWithNoBreakLosesItsExchange` and `TestKnownBugADeletedFeedersExchangeMarksANamesakesPlausibleStep` show the two that remain.

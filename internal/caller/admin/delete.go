@@ -32,7 +32,10 @@ func (c *Client) Delete(ctx context.Context, q plan.Select) error {
 	if unreadable != nil && (len(request.Spans) == 0 || len(unread) == 0) {
 		return NothingDeleted(unreadable)
 	}
-	erased := c.recallExchanges(ctx, &q)
+	erased, err := c.recallExchanges(ctx, &q)
+	if err != nil {
+		return err
+	}
 	if err := c.uncoverNoCopy(ctx, &request); err != nil {
 		return NothingDeleted(err)
 	}
@@ -70,17 +73,20 @@ func (c *Client) exchangesOfDelete(ctx context.Context, q *plan.Select) (exchang
 	return d, err
 }
 
-// recallExchanges returns what it can learn in time, so that their range holds up no delete of readings.
-func (c *Client) recallExchanges(ctx context.Context, q *plan.Select) (erased exchange.Erased) {
+// recallExchanges returns what it can learn in time, so that their range holds up no delete of readings. It fails only if that rules the delete out.
+func (c *Client) recallExchanges(ctx context.Context, q *plan.Select) (erased exchange.Erased, refusal error) {
 	if len(q.Feeders) == 0 {
-		return erased
+		return erased, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.remote.TimeForFacts(ctx)/4)
 	defer cancel()
 	if d, err := c.exchangesOfDelete(ctx, q); err == nil {
 		erased, _ = d.Recall()
 	}
-	return erased
+	if err := erased.Objection(); err != nil {
+		return erased, unfinished{route.ErrInvalid, "nothing was deleted", err}
+	}
+	return erased, nil
 }
 
 // deleteExchanges follows the delete of the readings.
@@ -212,7 +218,7 @@ func describeLeft(left []keys.Span) string {
 	return fmt.Sprintf("%s and %d more spans", left[0], len(left)-1)
 }
 
-// unfinished is ErrRefused or ErrUnknown, in words that suit an act other than a write.
+// unfinished is an outcome such as ErrRefused or ErrUnknown, in words that suit an act other than a write.
 type unfinished struct {
 	outcome error
 	words   string

@@ -64,7 +64,10 @@ func (c *Client) prepareDelete(ctx context.Context, q plan.Select, fresh bool) (
 	if err != nil {
 		return Prepared{}, NothingDeleted(err)
 	}
-	erased := c.recallExchanges(ctx, &q)
+	erased, err := c.recallExchanges(ctx, &q)
+	if err != nil {
+		return Prepared{}, err
+	}
 	act := fmt.Sprint("delete", exchanges)
 	if loads.Before != 0 {
 		act += fmt.Sprint(loads.Before)

@@ -7,22 +7,24 @@ import (
 	"meterline/internal/points/declared"
 )
 
-// Erased is what a delete's readings said about exchanges that may hold on several feeders. It is not stored, since a delete
-// that lacks it only leaves more exchanges.
+// Erased is what a delete's readings said about exchanges that may hold on several feeders. It is not stored:
+// a delete that lacks it leaves more exchanges, and makes no Objection.
 type Erased struct {
 	// home has the readings around the deleted feeders' own records.
 	home map[Place]Sides
 	// printed has the other feeders' records whose prints were among the readings.
 	printed map[Place]bool
+	// images are the records whose readings another feeder has, shifted or scaled.
+	images []Fit
 }
 
 // Recall comes before the readings are deleted.
 func (d Delete) Recall() (Erased, error) {
-	e := Erased{map[Place]Sides{}, map[Place]bool{}}
+	e := Erased{home: map[Place]Sides{}, printed: map[Place]bool{}}
 	if len(d.Feeders) == 0 || d.IDs == declared.IDsUnique {
 		return e, nil
 	}
-	return e, d.Each(d.Selection, func(some []Record) error {
+	err := d.Each(d.Selection, func(some []Record) error {
 		meters, err := d.concerned(some)
 		if err != nil {
 			return err
@@ -57,8 +59,9 @@ func (d Delete) Recall() (Erased, error) {
 				e.printed[f.place()] = true
 			}
 		}
-		return nil
+		return d.findImages(meters, &e)
 	})
+	return e, err
 }
 
 // showNamesake reports whether a step on another feeder lay further from the record's own readings than a correction would put it.

@@ -6,6 +6,7 @@ import (
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/scan"
 	"meterline/internal/caller/write"
+	"meterline/internal/points/declared"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/run"
@@ -63,14 +64,19 @@ func (d Delete) mayBeHeir(m *Meter, f Fit, there Sides) bool {
 	switch breaks := there.breaks(d.mayFall(f.Channel)); f.Verdict {
 	case Unfit:
 		// A refiling that shifts or scales the values keeps the exchange's break.
-		from, to := there.Step()
-		return breaks && !slices.ContainsFunc(m.Records, func(r Record) bool {
-			return r.Live() && r.Channel == f.Channel && from < r.Time && r.Time < to && r.bearsOn(f.On, d.IDs)
-		})
+		return breaks && !m.hasOwnInStep(f, there, d.IDs)
 	case Contested:
 		return breaks || there.Unseen || f.Prints.match(there) || !d.Erased.showNamesake(f, there, d.mayFall(f.Channel))
 	}
 	return true
+}
+
+// hasOwnInStep reports whether another exchange holds on a fit's feeder, between the same two readings.
+func (m *Meter) hasOwnInStep(f Fit, there Sides, ids declared.IDs) bool {
+	from, to := there.Step()
+	return slices.ContainsFunc(m.Records, func(r Record) bool {
+		return r.Live() && r.Channel == f.Channel && from < r.Time && r.Time < to && r.bearsOn(f.On, ids)
+	})
 }
 
 func (d Delete) neededBy(heirs []Fit) (map[Place]bool, error) {

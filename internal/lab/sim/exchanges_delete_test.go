@@ -64,6 +64,9 @@ func (j *joiners) beginErase(c *client, calls int, of exchanges.Selection, feede
 	return j.beginAct(c, calls, func(c settle.Cluster) error {
 		d.Store = &exchanges.Store{Cluster: c, Moved: true}
 		d.Erased, _ = d.Recall()
+		if err := d.Erased.Objection(); err != nil {
+			return err
+		}
 		if err := settle.Tell(c, request); err != nil {
 			return err
 		}
