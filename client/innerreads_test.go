@@ -13,6 +13,7 @@ import (
 	"meterline/client"
 	"meterline/internal/caller/route/routetest"
 	"meterline/internal/cluster"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/attribute"
 	"meterline/internal/points/digest"
 	"meterline/internal/points/keys"
@@ -313,6 +314,28 @@ func TestNoFigureTakesAFailedReadForNothing(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Only its declared interval has meter 6's one reading hold into the window.
+func TestKnownBugATotalLacksRowsWhileDeclarationsAreUnread(t *testing.T) {
+	t.Parallel()
+	onVirtualTime(t, func(t *testing.T) {
+		u := newUntidyFleet(t, client.IDsPerFeeder)
+		must(t, u.warm.DeclareChannel(t.Context(), client.Channel{Name: "daily", Kind: client.KindLoad, Interval: 24 * time.Hour}))
+		u.file("4", "6", "daily", 20, 21, 1, inUse)
+		u.file("4", "7", "daily", 0, 72, 1, inUse)
+		p := plan.Plan{Source: plan.Loads, Per: plan.PerMeter, Select: plan.Select{All: true, Channels: []string{"daily"}}}
+		p.Bucket.Every, p.Select.From, p.Select.To = time.Hour, untidyHour(35).UnixNano(), untidyHour(40).UnixNano()
+		calm, err := u.planned(p)(u.warm)
+		must(t, err)
+		settings := u.Route(keys.Space(keys.SpaceSettings).Start).ID
+		got, err := u.askDuring(u.planned(p), failure{of: func(scan *protocol.ScanRequest) bool { return scan.Range == settings }, fresh: true})
+		var symptom error
+		if err == nil && len(got) < len(calm) {
+			symptom = fmt.Errorf("it has %d of %d rows, and names no gap", len(got), len(calm))
+		}
+		knownbug.Shows(t, symptom)
+	})
 }
 
 func TestNoReadingsOrSummariesTakeAFailedReadForNothing(t *testing.T) {

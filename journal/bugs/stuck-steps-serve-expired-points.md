@@ -34,3 +34,6 @@ All waits still go by the whole allowance, so a keeper does not hold reads for a
 **What no fix can do.** With shorter periods the quarter is less than an election, so late points or failed queries remain, and we keep the first. After a longer outage calls must fail. The period may have been lengthened meanwhile, so the range may neither serve those points nor hide them, as they could come back.
 
 **Test.** `TestAStuckStepFailsNothingAtFirstAndThenServesNoLatePoint` fails on both counts without the fix.
+
+**A second look,** by reading, found no small mend for short periods. Failing after 5 s is a change of one constant, but fails queries of sound ranges whenever a failover of the first range or the empty feeder's takes that long.
+Holding those reads for the other 10 s fails them too, at their deadlines. `TestKnownBugAStuckStepServesExpiredPointsUnderAShortRetention` shows it.

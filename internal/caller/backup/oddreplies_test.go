@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/keys"
 	"meterline/internal/storage/objects"
 )
@@ -233,6 +234,26 @@ func TestNoOddReplyFromS3SpoilsABackup(t *testing.T) {
 		}
 		runs.Wait()
 	}
+}
+
+func TestKnownBugAPruningIsMisledByListingsThatKeepLeavingOutABackup(t *testing.T) {
+	mock := newMockS3(t, newS3History(t).stored)
+	mock.setSpoil(func(_ string, c *call) oddity {
+		if c.verb != "LIST" {
+			return nil
+		}
+		return func(c *call) {
+			c.list("bucket", c.key, slices.DeleteFunc(c.names(), func(name string) bool { return strings.Contains(name, "backups/00000001") }))
+		}
+	})
+	var symptom error
+	if commands["prune"].run(t.Context(), mock.open(t, time.Minute)) == nil {
+		entries, err := inMemory(mock.stored()).List(t.Context())
+		if check(t, err); slices.ContainsFunc(entries, func(e Entry) bool { return e.Finished && e.ID.Number() == 1 }) {
+			symptom = errors.New("it has succeeded, and the first backup still passes for a finished one")
+		}
+	}
+	knownbug.Shows(t, symptom)
 }
 
 func (h s3History) try(t *testing.T, c command, s spell) {

@@ -14,6 +14,7 @@ import (
 	operating "meterline/internal/caller/admin"
 	"meterline/internal/caller/query"
 	"meterline/internal/caller/route"
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/points/batch"
 	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
@@ -107,6 +108,23 @@ func TestSampledBackupsMendEveryFileInTurnAmidFaults(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKnownBugASampledBackupSharesADamagedFileUntilItsTurn(t *testing.T) {
+	t.Parallel()
+	var symptom error
+	o := new(operator)
+	o.run(t, 1, func() {
+		o.send(0, 1, allHours)
+		o.backUp()
+		for _, name := range o.storedPieces() {
+			o.rot(name)
+		}
+		if o.backUpWith(operating.BackupOptions{ReadBackOneIn: 1 << 30}); !o.lastBackupIsSound() {
+			symptom = errors.New("a backup has succeeded, and cannot be restored")
+		}
+	})
+	knownbug.Shows(t, symptom)
 }
 
 func (o *operator) mustRefuseDamage() {

@@ -2,9 +2,12 @@ package sim
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"testing"
 
 	"meterline/internal/base/format"
+	"meterline/internal/lab/knownbug"
 )
 
 func tellDividedAtVersion6(t *testing.T, story func(*divided)) {
@@ -35,4 +38,20 @@ func TestBeforeVersion7SettingsOutlastAnOutageOfTheFirstRange(t *testing.T) {
 		d.divide()
 		d.requireRules([]string{"raw", "staging"}, nil)
 	})
+}
+
+// At version 6 no range can log a copy, so the change is acknowledged although the annex has missed it.
+func TestKnownBugAGatewayThatIsCutOffKeepsAListThatWasChangedBeforeTheFinish(t *testing.T) {
+	t.Parallel()
+	var symptom error
+	tellDividedAtVersion6(t, func(d *divided) {
+		d.divide()
+		if d.list("raw") != nil {
+			return
+		}
+		if names, _, err, _ := d.rules(); err == nil && slices.Contains(names, "staging") {
+			symptom = errors.New("the gateway takes writes to a bucket that has been removed")
+		}
+	})
+	knownbug.Shows(t, symptom)
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"meterline/internal/lab/knownbug"
 	"meterline/internal/node/replica"
 	"meterline/internal/node/replica/expiry"
 	"meterline/internal/points/digest"
@@ -272,6 +273,28 @@ func TestARangeThatCannotStepServesNoExpiredPointAndRemovesNone(t *testing.T) {
 		w.runFor(5 * time.Second)
 		w.requireHeld(at, metersEach)
 	})
+}
+
+// The points are then nine seconds overdue. To fail sooner would fail queries at each election in the first range.
+func TestKnownBugAStuckStepServesExpiredPointsUnderAShortRetention(t *testing.T) {
+	t.Parallel()
+	const period = 10 * time.Second
+	knownbug.Shows(t, symptomOf(t, func(w *world) {
+		calm(w)
+		w.shape.clockRates, w.shape.tuning.Clocks = []float64{1}, usualClocks
+	}, func(w *world) error {
+		w.shape.think = 5 * time.Minute
+		w.runFor(time.Minute)
+		a := w.hireAdmin()
+		w.complain(w.await(func(then func(error)) { a.retain(period, then) }))
+		at, r := w.writeNow(), w.settled(pointsRange)
+		a.settingIsDown = true
+		w.runFor(period + protocol.RetentionLag(period) + 9*time.Second)
+		if points, _ := r.leader.held(r, at); points > 0 {
+			return fmt.Errorf("%d expired points are served", points)
+		}
+		return nil
+	}))
 }
 
 // An outage of over a minute looks like clocks that have jumped, and those must remove nothing.
