@@ -84,7 +84,7 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [An outage on hundreds of small machines](outage-on-a-fleet.md) | What bounds a keeper's cost when clients are many, and each message is dear? |
 | | [Overload](overload.md), [the whole utility](whole-utility.md) | What gives way when there is too much to do? |
 | | [Slow is not dead](slow-is-not-dead.md), [packets between nodes](peer-packets.md) | How is a busy peer told from a dead one, and how little need peers say? |
-| **Checks** | [Fault checks](fault-checks.md), [traces and streams](random-streams.md), [planted bugs](planted-bugs.md), [changed tests](changed-tests.md), [restored checks](restored-checks.md), [results explained by inference](results-explained-by-inference.md), [checking by hand](checking-by-hand.md), [the final check](final-check.md), [checks of version 6](checks-of-version-6.md), [of version 7](checks-of-version-7.md), [steady tests](steady-tests.md), [six limits](limits-rechecked.md) | What the checks found, and whether they can fail |
+| **Checks** | [Fault checks](fault-checks.md), [traces and streams](random-streams.md), [planted bugs](planted-bugs.md), [changed tests](changed-tests.md), [true documents](true-documents.md), [restored checks](restored-checks.md), [results explained by inference](results-explained-by-inference.md), [checking by hand](checking-by-hand.md), [the final check](final-check.md), [checks of version 6](checks-of-version-6.md), [of version 7](checks-of-version-7.md), [steady tests](steady-tests.md), [six limits](limits-rechecked.md) | What the checks found, and whether they can fail |
 | | [Every kind against every mechanism](matrix.md) | What catches the next kind of data that a mechanism forgets? |
 | | [Version 7](version-7.md) | Why is version 5 no longer served? |
 | | [Splitting `route`](splitting-route.md) | Where are its seams, and what shows that nothing changed? |
