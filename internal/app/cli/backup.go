@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"os"
@@ -191,6 +192,9 @@ func restoreCommand() *cobra.Command {
 	})
 	return connected(cmd, backupTimeout, func(c *client.Client, args []string) error {
 		options.Progress = tellParts(cmd)
-		return report(c.Restore(cmd.Context(), storage(args[0]), options))
+		ctx, stop := untilSignal(cmd.Context())
+		defer stop()
+		defer context.AfterFunc(ctx, func() { sayf(cmd.ErrOrStderr(), "stopping; wait for that, or all writes may stay held") })()
+		return report(c.Restore(ctx, storage(args[0]), options))
 	})
 }

@@ -283,16 +283,7 @@ func (r *restore) meetCluster(ctx context.Context) error {
 
 // prepare does all that comes before the first write. It reports whether an earlier run has written everything.
 func (r *restore) prepare(ctx context.Context) (report BackupReport, loaded bool, err error) {
-	marks, err := r.step(ctx, restoring.Claim)
-	if err == nil {
-		err = r.announceAttributes(ctx)
-	}
-	if err == nil {
-		err = r.requirePlannedIDs(ctx)
-	}
-	if err == nil && r.owes.any() {
-		marks, err = r.giveRules(ctx)
-	}
+	marks, err := r.claim(ctx)
 	if err == nil {
 		err = r.verifyRecords(ctx)
 	}

@@ -20,6 +20,9 @@ import (
 
 var allWrites = restoring.Hold{Span: keys.Space(keys.SpacePoints), From: keys.MinTime, To: keys.MaxTime, Guard: true}
 
+// rulesGrace is within the 30 s that supervisors commonly allow after SIGTERM.
+const rulesGrace = 25 * time.Second
+
 // owedRules says which of them a restore has yet to give.
 type owedRules struct {
 	ids, tags, channels, buckets bool
@@ -69,6 +72,26 @@ func (r *restore) bucketsSetting(ctx context.Context) (setting.State, error) {
 	ctx, cancel := r.client.remote.Bounded(ctx)
 	defer cancel()
 	return setting.Get(ctx, r.client.remote.Setting(bucketsSetting))
+}
+
+// claim marks the restore's keys, and gives the rules that it owes. Nothing else ends the hold on all writes, so an interrupt waits for that.
+func (r *restore) claim(ctx context.Context) (restoring.Marks, error) {
+	if r.owes.any() && ctx.Err() == nil {
+		lasting, cancel := backup.Outlast(ctx, rulesGrace)
+		defer cancel()
+		ctx = lasting
+	}
+	marks, err := r.step(ctx, restoring.Claim)
+	if err == nil {
+		err = r.announceAttributes(ctx)
+	}
+	if err == nil {
+		err = r.requirePlannedIDs(ctx)
+	}
+	if err == nil && r.owes.any() {
+		return r.giveRules(ctx)
+	}
+	return marks, err
 }
 
 // giveRules follows the claim, and returns the marks that are left once other writes may go on.

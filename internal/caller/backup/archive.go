@@ -199,10 +199,16 @@ const tidyGrace = 5 * time.Second
 
 // tidy removes a file that would stand in the way of later commands, also if this one has been interrupted.
 func (a *Archive) tidy(ctx context.Context, name string) error {
-	lasting, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	lasting, cancel := Outlast(ctx, tidyGrace)
 	defer cancel()
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(tidyGrace, cancel) })()
 	return a.store.Remove(lasting, name)
+}
+
+// Outlast returns a context that ends a while after ctx, for a step that an interrupted command must still finish.
+func Outlast(ctx context.Context, grace time.Duration) (context.Context, context.CancelFunc) {
+	lasting, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	stop := context.AfterFunc(ctx, func() { time.AfterFunc(grace, cancel) })
+	return lasting, func() { stop(); cancel() }
 }
 
 // inherit gives parts the indexes that a backup's manifest names. A task that ran twice has left another, which a pruning may be removing.
