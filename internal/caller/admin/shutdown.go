@@ -38,7 +38,7 @@ type Shutdown struct {
 // It fails if some node is left running or is started again at once, though the others have then stopped. It needs the admin right.
 func (c *Client) Shutdown(ctx context.Context) (Shutdown, error) {
 	ask := func() (roster, error) { return c.patientRoster(ctx, protocol.RosterRequest{Silent: true}) }
-	nodes, err := c.outwaitHearing(ctx, ask, func(nodes roster) bool { return len(nodes.passedOver()) > 0 })
+	nodes, err := c.outwaitHearing(ctx, ask, func(nodes roster) bool { return len(nodes.passedOver()) > 0 || nodes.missesOneThatAnswered() })
 	if err != nil {
 		return Shutdown{}, err
 	}
@@ -68,6 +68,17 @@ func (c *Client) Shutdown(ctx context.Context) (Shutdown, error) {
 		return done, remote.Unavailable("these nodes may still be running; stop them by hand: " + strings.Join(sortedSet(running), ", "))
 	}
 	return done, c.checkNotRestarted(ctx, stopped)
+}
+
+// missesOneThatAnswered reports whether a node still takes such a partner for silent, and so would leave it out of its farewells.
+func (r roster) missesOneThatAnswered() bool {
+	answered := r.answered()
+	for _, reply := range r {
+		if slices.ContainsFunc(reply.Seats, func(seat protocol.NamedSeat) bool { return seat.Seat != 0 && answered[seat.Node.Name] }) {
+			return true
+		}
+	}
+	return false
 }
 
 // absent stands in for the nodes that are known only from others' ranges. One whose disk has failed is among them, though it runs.
