@@ -122,11 +122,11 @@ class History:
             self.send(run, m, range(self.HOURS * 360))
 
     def area(self, m, hour):
-        """A reading holds until the next, but for 25 s at most."""
+        """A reading holds until the next, if that comes within 25 s, and otherwise for one interval."""
         kw, total = self.kw[m], 0
         for i in range(360 * hour - 3, 360 * hour + 360):
             if kw[i] is not None:
-                t, hold = 10 * i + m % 10, 10 if kw[i + 1] is not None else 20 if kw[i + 2] is not None else 25
+                t, hold = 10 * i + m % 10, 10 if kw[i + 1] is not None else 20 if kw[i + 2] is not None else 10
                 total += kw[i] * max(0, min(t + hold, HOUR * (hour + 1)) - max(t, HOUR * hour))
         return total
 

@@ -89,7 +89,10 @@ class Cluster:
             self.procs[i] = subprocess.Popen([program, *args, "--listen", f"127.0.0.1:{self.base + i}"], stdout=log, stderr=log, group=self.base + i)
 
     def ready(self, i):
-        until(lambda: call(self.base + i, "/ready")[0] == 200, 90, f"member {i} did not get ready")
+        try:
+            until(lambda: call(self.base + i, "/ready")[0] == 200, 90, f"member {i} did not get ready")
+        except Stuck as e:
+            raise Stuck(f"{e}: {call(self.base + i, '/ready')[1]}\n{self.cli(self.program[i], 'status', timeout=20)[1]}") from None
         self.open.add(i)
 
     def stop(self, i, sig):
