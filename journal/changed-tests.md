@@ -826,7 +826,10 @@ The excuse is wider than one reading:
 | the three from 4294969400 on that had failed | 17 of 155 | 0 |
 
 All 93 passed. A run of the hundred from 4294969400 was stopped for time after about 60, of which none had failed or used it. So CI's 16 seeds pass without the excuse, and no test reaches its code.
-It was not narrowed, for lack of a seed to try that on. **It needs a story** with one real dispute and one planted beside it.
+It was not narrowed, for lack of a seed to try that on. **It needed a story** with one real dispute and one planted beside it.
+
+Another model has since narrowed the first. All of a gap but the readings that may be disputed is read again, and must be served whole, with every point that is owed. `TestADisputeExcusesNoMarkOnItsNeighbour` is that story.
+Then 1,000 new seeds passed, from 1210002000 and 1210003000. Four reads of service met a dispute, and 52 keys were written again at the end. The second stays: a write that failed may indeed arrive later, and the book does not know when it did.
 
 #### Namesakes were given uneven steps
 
@@ -846,7 +849,9 @@ But the old line was also this package's only hold on the 15 s that short period
 
 The simulator's health asks that three keepers have flushed up to the highest floor that any node knows. It now leaves out floors from the first range's earlier epochs.
 That is right for a range that is founded again, whose new log has other indexes. It is wider than that needs, since every accepted loss raises the epoch.
-The newest route's floor still counts, as does that of every seat in its epoch, and no check of answers was changed. We keep it.
+The newest route's floor still counts, as does that of every seat in its epoch, and no check of answers was changed.
+
+Another model has since narrowed it to the epochs before an order to found the first range again. No storm gives that order, so their check is as it first was. The stories of losses, forks and foundings pass.
 
 ### As strict, or stricter
 

@@ -211,3 +211,31 @@ One lead, of a point in doubt beside a longer retention, was [a bug](bugs/a-poin
 
 **A tester of the fixes of queries and settings,** at 473c46a7, found that a node which misses `upgrade finish` keeps old settings, two more strays that count twice, and a total that had become ten times slower. Its 5,600 totals and increases beside kills had no wrong row.
 Once `upgrade finish` did not end in 150 s, while a node was cut off from its peers but not from the command. That was not followed up.
+
+## The whole set of scripts at 1d8fd2f9
+
+That commit passed CI: 3,534 tests in 906 s. With seed 11300, the roll from 0.6.0 passed, and `couriers` was clean with 14,303 owed calls. The build had failed at `--throng`, so its marker was written by hand. Twelve testers' scripts and their controls exited with 0.
+
+A model that had written none of the product then mended that build, and ran the parts of `final-check` that had seldom or never met version 7. The seed was 12100. All shared eight cores, which were full for the first half hour.
+
+| check | result |
+|---|---|
+| `finds`, 334 scripts, with Telegraf 1.39.3 | 327 behaved. The rest are below. |
+| `controls` | 327 behaved. |
+| `upgrade`, `changes`, `ids`, `plans`, `storecheck`, `recordcheck`, `handshakes` | Passed. |
+| `examples`, `older-examples` | All 88 and 53 that work with 0.6.0 still do. |
+| `roll-unique`, `roll-undeclared` | Passed. |
+| `throng` | Clean, with 12,942 owed calls. |
+| The simulator, 2,200 seeds | None failed. Nor did 1,000 more of `--ids`, with [a narrower excuse](changed-tests.md#the-simulator-accepts-a-disputed-reading). |
+| `features-undeclared` | **Failed** 196 totals. Its model still held a reading with no next for 25 s, where [the rule](../docs/internals/figures.md#totals) gives 10. With that one number changed, no total differs. |
+| `features-unique` | The same, and **ranges did not resume after its shutdown.** That was [a bug](bugs/a-shutdown-just-after-a-cut-left-ranges-exposed.md), and showed in two of three more runs. |
+| Both, with that mended | Two runs with unique ids and one with undeclared passed. In each, the shutdown began within half a second of the last partner being heard. |
+
+Seven scripts were outdated, and [are adapted](../experiments/adapted-checks/README.md#version-7). Each then passed with its control. Four others judge times or idle cores, and now run alone.
+
+| script | on full cores | again |
+|---|---|---|
+| `totals-wait-for-each-others-memory` | **It and its control failed,** with under half a core for their nodes. | Both passed on four less busy cores. |
+| `backlog-of-switched-meters-fails-queries` | It passed. **Its control failed:** one total took 5.09 s. | Not yet run alone. |
+| `feederless-correction-is-never-saved` | **Could not tell:** 40 lines took 0.86 s, and it allows 0.5. | Not yet run alone. |
+| `k50` | **Neither could tell,** for want of idle cores. No write failed. | Not yet run alone. |
