@@ -35,7 +35,7 @@ type scatter struct {
 // Step implements Stage.
 func (s *scatter) Step(maySend bool) (over bool) {
 	denial := s.planning.Collect()
-	if s.stepBesides(maySend); s.undecided {
+	if s.stepEntries(maySend); s.undecided {
 		s.rounds.Fail(denial)
 		s.decide(maySend)
 	}

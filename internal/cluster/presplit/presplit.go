@@ -61,30 +61,9 @@ func Take(points *batch.Builder, nodes int) (meters, entries Sample) {
 	return meters, entries
 }
 
-// TakeEntries is Take for a batch whose Scope is OfDirectory. It asks for fewer ranges than nodes, so that the cluster is still young if a scattered load follows.
-func TakeEntries(points *batch.Builder, nodes int) Sample {
-	_, entries := Take(points, nodes/2)
-	return entries
-}
-
-// DirectoryIsUncut reports whether a cluster has too few ranges for such samples to have led to a plan.
-func DirectoryIsUncut(nodes, ranges int) bool { return ranges < nodes/4 }
-
-// Scope is what a batch could be a sample of.
-type Scope uint8
-
-// The scopes.
-const (
-	// OfNothing: it has too few meters.
-	OfNothing Scope = iota
-	// OfDirectory: it is a district's. That says nothing of where the other points will be, but its meters' ids may be from all over.
-	OfDirectory
-	// OfFleet: it has many feeders, with few meters of each, or no feeder at all.
-	OfFleet
-)
-
-// ScopeOf takes sorted points.
-func ScopeOf(points *batch.Builder) Scope {
+// IsScattered reports whether some sorted points could be a sample of a fleet: they have many feeders, with few meters of each, or no feeder at all.
+// A district's meters may have ids from all over the directory, but its loader has no reason to wait for that to be cut.
+func IsScattered(points *batch.Builder) bool {
 	var lastFeeder, lastMeter []byte
 	feeders, meters := 0, 0
 	for i := range points.Len() {
@@ -97,13 +76,7 @@ func ScopeOf(points *batch.Builder) Scope {
 		}
 		lastFeeder, lastMeter = feeder, meter
 	}
-	switch {
-	case meters < LeastPoints:
-		return OfNothing
-	case feeders*mostPerFeeder >= meters || keys.EmptyFeeder.Contains(points.Key(points.Len()-1)):
-		return OfFleet
-	}
-	return OfDirectory
+	return meters >= LeastPoints && (feeders*mostPerFeeder >= meters || keys.EmptyFeeder.Contains(points.Key(points.Len()-1)))
 }
 
 // A scattered batch has up to mostPerFeeder meters of its mean feeder.

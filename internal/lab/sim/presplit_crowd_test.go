@@ -10,6 +10,9 @@ import (
 	"meterline/internal/cluster/presplit"
 )
 
+// largeMachines are the fewest that take turns to sample.
+const largeMachines = 67
+
 // collectThroughNodes is collect, with so many batches to a client. Each client begins with one node that has no seat, as that node's own does.
 func (w *world) collectThroughNodes(fleet []point, batchesEach int) (saved func() bool) {
 	doors := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return len(m.node.Seats.Ranges()) > 0 })

@@ -168,7 +168,10 @@ func (b *Balancer) Plan(now time.Duration, ranges []Range, around *Surroundings)
 	b.share.note(now, around)
 	b.forget()
 	b.noteSilences()
-	b.holdAfterPresplitting()
+	if around.Presplitting { // the founders look busy, and the writes that have waited will then make all look so
+		b.extend(now, shakenFor)
+		b.share.doubt(now + shakenFor)
+	}
 	slices.SortStableFunc(ranges, func(x, y Range) int { return cmp.Compare(x.count(whole), y.count(whole)) })
 	repairs := min(maxRepairsAtOnce, maxMoving-moving(ranges))
 	for i := range ranges {

@@ -41,21 +41,8 @@ type Founding struct {
 	Leavers []string
 }
 
-// presplitting says that a machine has led ranges with plans from beganAt until seenAt. The tree's totals show all the cluster's new seats by countedBy.
-type presplitting struct{ beganAt, seenAt, countedBy time.Duration }
-
-// holdAfterPresplitting keeps placed ranges as they are, since the founders look busy, and the writes that have waited will then make all look so.
-// If the plans leave fewer ranges than nodes, they were the directory's alone. The points are then still on the founders, and must spread at once.
-func (b *Balancer) holdAfterPresplitting() {
-	if b.around.Presplitting {
-		b.presplitting.countedBy = b.now + reportLag
-	}
-	if b.now < b.presplitting.countedBy && b.around.MeanSeats >= cluster.Voters {
-		until := b.presplitting.countedBy - reportLag + shakenFor
-		b.extend(b.now, until-b.now)
-		b.share.doubt(until)
-	}
-}
+// presplitting says that a machine has led ranges with plans from beganAt until seenAt.
+type presplitting struct{ beganAt, seenAt time.Duration }
 
 // Presplit makes at most one change to each range that has a plan or samples, and may be called at any rate.
 // It returns how many ranges the writes should wait for, and whether it has use for the roll.
