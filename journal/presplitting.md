@@ -80,7 +80,8 @@ The simulated writes bring all their samples at once. Real ones need about 2 s t
 
 ## Loads by district
 
-Leaving them out altogether was wrong: on 485 servers [they stood still behind the directory](bugs/loads-by-district-gave-up-in-a-large-new-cluster.md). None of these options was run at that size before the choice.
+On 485 servers [they stood still behind the directory](bugs/loads-by-district-gave-up-in-a-large-new-cluster.md). None of these options was run at that size before the choice.
+**The choice was wrong:** [on 240 servers](the-largest-fleet.md#loads-by-district) such loads did better with no presplitting, so they have none again.
 
 | option | verdict |
 |---|---|

@@ -85,3 +85,70 @@ The main job was not repeated. These runs used 436 core-hours.
 1. Does presplitting the directory help a load by district, or harm it? One build has a switch for it, and runs with and without in turn.
 2. Does any node hold a write? Each try now has 20 s, and the loader logs how far it got. A node dumps its stacks once a write has been with it for 18 s.
 3. Does a cold start collapse there? If so, is more saved when clients let in more carried writes at once, or fewer?
+
+**Method.** 240 one-core servers, seven drivers of three cores, and [a build with switches and traces](../experiments/gathering/trials.patch). The loads are half of those above: 9.9 million meters, and 198 batches a second.
+Each run had a fresh store on the same machines, and they are listed in their order. No link was reported silent. They used 117 core-hours.
+
+### Loads by district
+
+140 writers sent 100,000 lines at a time. Each run was cut off after about 105 s.
+
+| the directory is presplit | requests saved by 30; 60; 90 s | 503s | loaders that gave up, of seven | the longest that a node kept a write | servers, in the first minute |
+|---|---|---|---|---|---|
+| Yes | 116; 1,068; 2,680 | 1,193 | 0 | **22 s** | 12, 21, 1, 3, 64 |
+| No | 482; 1,615; 3,042 | 901 | 0 | **30 s** | 10, 18, 1, 3, 68 |
+| No | 290; 1,090; 2,569 | 1,508 | 0 | 10 s | 8, 15, 1, 2, 74 |
+| Yes | 74; 572; 1,465 | 1,632 | **4** | 10 s | 9, 18, 1, 3, 69 |
+
+The third run's nodes started 20 s late, by my mistake, so its load met a cluster that was seconds old.
+
+**Presplitting the directory is taken out again.** It was behind at every mark, and the four loaders' last errors name two busy leaders. On 485 it had brought the first million points 10 to 15 s sooner, and 50 million hardly sooner.
+Two runs each cannot prove harm, but nothing shows a gain. Without it the load still waits for a few nodes: in each run one had 86 to 133 seats, while the cluster was two thirds idle. That was not traced.
+
+**A node could hold a write,** [for as long as its core was full](bugs/a-full-node-held-large-writes.md). The last two runs have the mend. Ten seconds is what three parts of 3.5 s allow.
+They also had more 503s. We do not think that the mend caused those, since only eight requests had been held, but it was not run apart.
+
+### Cold starts
+
+**None collapsed, and no batch of 13,860 was given up.** None of 2,800 readings that were read back after each was missing.
+
+| a client's least window; its first | cutting ended at | the backlog was gone at | sent again | failed tries | of those, at gatherers | a calm batch: typical; slowest 1% |
+|---|---|---|---|---|---|---|
+| 2; 4 | 27 s | 52 s | 7,579 | 35,864 | 3,500 | 0.64; 1.3 s |
+| 1; 1 | 25 s | 47 s | 6,726 | 28,671 | 1,200 | 0.62; 1.4 s |
+| 1; 1 | 22 s | 51 s | 7,455 | 34,658 | 1,700 | 0.58; 1.3 s |
+| 2; 4 | 30 s | 54 s | 8,282 | 43,766 | 3,000 | 0.57; 1.2 s |
+
+The end of the cutting and the tries at gatherers are from a twentieth of the errors. The calm figures are the middle driver's, roughly; the drivers' p99s lie within 0.1 s of them.
+
+| phase | took | the limit | servers | why |
+|---|---|---|---|---|
+| Cutting and placing 1,080 ranges | 22 to 30 s | 7 s | 13, 25, 1, 5, **56** | Waiting, for rounds of moves as on 120, by inference. |
+| Draining | 22 to 29 s | 6 to 7 s, at the best rate that a run had for 5 s | 19, 22, 1, 4, **54** | A batch needs every span. One server at most was full. |
+| Calm | | | 9, 16, 0, 2, 72 | |
+
+## The refusals are not too eager
+
+The third run's errors and counters answer that.
+
+- **Neither refusal is early.** Nine in ten of each came after 3.25 s or more. "Arriving faster" is a write that waited all its time for its client's window, and "busy" one that waited at the door behind those.
+- **The writes that were let in failed.** From second 30 to 75, about 450 a second timed out at gatherers, and almost none was saved. That is about 2.7 at a time for each node, near the window's floor.
+- **The idle time was not where it was needed.** At about second 45 the median courier was 3% idle, and the median gatherer took 2.5 s for an offer. Twenty seconds later most took under 0.6 s, but a batch needs all.
+  From second 50 to 75, a third of the time-outs named one of two spans, which had five times the usual number of feeders.
+
+So I tried the rule both ways in [the model](../experiments/gathering/README.md), with its backlog. Cells are the percentage saved by second 35, seed by seed.
+
+| a client's least window; its first | 120 servers with 0.45 of a core to spare | with 0.6: thousands of failed tries | 480 servers with 0.6 |
+|---|---|---|---|
+| 8; 8 | 0, 1 | 11, 12 | |
+| 2; 4 | 13, 29, 95, 83, 97 | 7, 8, 9, 8, 7 | 0, 0 |
+| 2; 2 | 97, 69, 83, 43, 98 | 7, 9, 7, 6, 7 | 15, 1 |
+| 1; 4 | 47, 42, 93, 58, 98 | 8, 10, 10, 9, 7 | |
+| 1; 2 | 92, 38, 77, 33, 98 | 8, 9, 9, 7, 8 | |
+| 1; 1 | 98, 74, 77, 97, 98 | 9, 9, 10, 8, 7 | 18, 10 |
+| 2; 4, and a write is let in with 1.2 s left, not 2.4 | 7, 67 | 7, 15 | |
+| 2; 4, and only with 3 s left | 40, 33 | 7, 14 | |
+
+Letting more in is plainly worse, and no setting ends the collapse on 480.
+
+**What stands in the way.** A repeat offers every span its points again, so a batch that had 99 spans of 100 saved has gained nothing. Only a node that remembered a batch's saved spans, or a sender that was told them, would change that. Neither was built.

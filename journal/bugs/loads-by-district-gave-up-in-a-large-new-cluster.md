@@ -14,10 +14,8 @@
 
 Entries that a timed-out request has listed stay listed. Its repeat lists them again, though, and must then look each one up, since the leader's filter knows only that the meter has some entry. That is unchanged.
 
-**Fix.** From 67 nodes on, such a write [samples the directory alone](../presplitting.md#loads-by-district), and waits while that is cut and placed. The balancer's hold after presplitting does not follow such plans, since the points must then spread.
-An error in listing now also says which gatherer was awaited.
+**The attempt.** From 67 nodes on, such a write [sampled the directory alone](../presplitting.md#loads-by-district), and waited while that was cut and placed. That took 7 s on 67 simulated machines, and 12 and 15 s in two runs on 160.
+The simulator showed the mechanism and not the collapse, since it charges nothing for handshakes or for a gatherer's work.
+[On 240 servers](../the-largest-fleet.md#loads-by-district) it made the load slower, and loaders gave up only with it. So it was taken out, and is kept as [a patch](../../experiments/gathering/directory.patch).
 
-**Cost.** Once in such a cluster's life, a load that brings over 50,000 new meters a second, or 500 for each node, waits for the placing. That took 7 s on 67 simulated machines, and 12 and 15 s in two runs on 160. HTTP writers get 503 meanwhile.
-
-**Test.** `TestALoadByDistrictInALargeClusterSpreadsTheDirectoryFirst`. Without the samples one machine leads all of the directory, and with the hold the points' range does not split.
-It shows the mechanism and not the collapse: the simulator charges nothing for handshakes or for a gatherer's work.
+**Open.** The founder's polls of the settings are mended, and an error in listing says which gatherer was awaited. No loader of 14 gave up on 240 servers, but that code has not run on 485.
