@@ -102,8 +102,8 @@ Each run had a fresh store on the same machines, and they are listed in their or
 
 The third run's nodes started 20 s late, by my mistake, so its load met a cluster that was seconds old.
 
-**Presplitting the directory is taken out again.** It was behind at every mark, and the four loaders' last errors name two busy leaders. On 485 it had brought the first million points 10 to 15 s sooner, and 50 million hardly sooner.
-Two runs each cannot prove harm, but nothing shows a gain. Without it the load still waits for a few nodes: in each run one had 86 to 133 seats, while the cluster was two thirds idle. That was not traced.
+**Presplitting the directory is taken out again.** It was behind at every mark, and the four loaders' last errors name two busy leaders. On 485 the loaders had been 10 to 15 s ahead with it, but that run also had the mend of the settings' polls.
+Two runs each cannot prove harm, but nothing shows a gain. Either way the cluster was two thirds idle, while some node had 86 to 133 seats. That was not traced.
 
 **A node could hold a write,** [for as long as its core was full](bugs/a-full-node-held-large-writes.md). The last two runs have the mend. Ten seconds is what three parts of 3.5 s allow.
 They also had more 503s. We do not think that the mend caused those, since only eight requests had been held, but it was not run apart.
@@ -114,17 +114,17 @@ They also had more 503s. We do not think that the mend caused those, since only 
 
 | a client's least window; its first | cutting ended at | the backlog was gone at | sent again | failed tries | of those, at gatherers | a calm batch: typical; slowest 1% |
 |---|---|---|---|---|---|---|
-| 2; 4 | 27 s | 52 s | 7,579 | 35,864 | 3,500 | 0.64; 1.3 s |
-| 1; 1 | 25 s | 47 s | 6,726 | 28,671 | 1,200 | 0.62; 1.4 s |
-| 1; 1 | 22 s | 51 s | 7,455 | 34,658 | 1,700 | 0.58; 1.3 s |
-| 2; 4 | 30 s | 54 s | 8,282 | 43,766 | 3,000 | 0.57; 1.2 s |
+| 2; 4 | 27 s | 52 s | 7,579 | 35,864 | 3,500 | 0.65; 1.38 s |
+| 1; 1 | 25 s | 47 s | 6,726 | 28,671 | 1,200 | 0.62; 1.45 s |
+| 1; 1 | 22 s | 51 s | 7,455 | 34,658 | 1,700 | 0.58; 1.34 s |
+| 2; 4 | 30 s | 54 s | 8,282 | 43,766 | 3,000 | 0.57; 1.33 s |
 
-The end of the cutting and the tries at gatherers are from a twentieth of the errors. The calm figures are the middle driver's, roughly; the drivers' p99s lie within 0.1 s of them.
+The end of the cutting and the tries at gatherers are from a twentieth of the errors. The calm figures are the worst driver's.
 
 | phase | took | the limit | servers | why |
 |---|---|---|---|---|
 | Cutting and placing 1,080 ranges | 22 to 30 s | 7 s | 13, 25, 1, 5, **56** | Waiting, for rounds of moves as on 120, by inference. |
-| Draining | 22 to 29 s | 6 to 7 s, at the best rate that a run had for 5 s | 19, 22, 1, 4, **54** | A batch needs every span. One server at most was full. |
+| Draining | 22 to 29 s | About 5 s, at the best rate that a driver had for 5 s | 19, 22, 1, 4, **54** | A batch needs every span. One server at most was full. |
 | Calm | | | 9, 16, 0, 2, 72 | |
 
 ## The refusals are not too eager
@@ -133,7 +133,7 @@ The third run's errors and counters answer that.
 
 - **Neither refusal is early.** Nine in ten of each came after 3.25 s or more. "Arriving faster" is a write that waited all its time for its client's window, and "busy" one that waited at the door behind those.
 - **The writes that were let in failed.** From second 30 to 75, about 450 a second timed out at gatherers, and almost none was saved. That is about 2.7 at a time for each node, near the window's floor.
-- **The idle time was not where it was needed.** At about second 45 the median courier was 3% idle, and the median gatherer took 2.5 s for an offer. Twenty seconds later most took under 0.6 s, but a batch needs all.
+- **The idle time was not where it was needed.** At about second 50 the median courier was 3% idle, and the median gatherer took 2.5 s for an offer. Twenty seconds later most took under 0.6 s, but a batch needs all.
   From second 50 to 75, a third of the time-outs named one of two spans, which had five times the usual number of feeders.
 
 So I tried the rule both ways in [the model](../experiments/gathering/README.md), with its backlog. Cells are the percentage saved by second 35, seed by seed.
