@@ -141,14 +141,17 @@ So I tried the rule both ways in [the model](../experiments/gathering/README.md)
 | a client's least window; its first | 120 servers with 0.45 of a core to spare | with 0.6: thousands of failed tries | 480 servers with 0.6 |
 |---|---|---|---|
 | 8; 8 | 0, 1 | 11, 12 | |
-| 2; 4 | 13, 29, 95, 83, 97 | 7, 8, 9, 8, 7 | 0, 0 |
-| 2; 2 | 97, 69, 83, 43, 98 | 7, 9, 7, 6, 7 | 15, 1 |
+| 2; 4 | 13, 29, 95, 83, 97, 5, 69, 77, 40, 68 | 7, 8, 9, 8, 7 | 0, 0 |
+| 2; 2 | 97, 69, 83, 43, 98, 7, 95, 70, 39, 53 | 7, 9, 7, 6, 7 | 15, 1 |
 | 1; 4 | 47, 42, 93, 58, 98 | 8, 10, 10, 9, 7 | |
 | 1; 2 | 92, 38, 77, 33, 98 | 8, 9, 9, 7, 8 | |
-| 1; 1 | 98, 74, 77, 97, 98 | 9, 9, 10, 8, 7 | 18, 10 |
+| 1; 1 | 98, 74, 77, 97, 98, 7, 98, 98, 86, 35 | 9, 9, 10, 8, 7 | 18, 10 |
 | 2; 4, and a write is let in with 1.2 s left, not 2.4 | 7, 67 | 7, 15 | |
 | 2; 4, and only with 3 s left | 40, 33 | 7, 14 | |
 
 Letting more in is plainly worse, and no setting ends the collapse on 480.
+
+**The rule stays as it is, though windows of one are worth another try.** They saved more in eight seeds of ten. In the model they changed little or nothing after deaths, beside a slow gatherer or a stopped range, or at four times the rate.
+On 240 servers they halved the time-outs, but the backlog took 22 and 29 s to drain, against 25 and 24. The least window also holds after every later fault, where one stuck write would then keep all of a node's others waiting, and no machines ran that.
 
 **What stands in the way.** A repeat offers every span its points again, so a batch that had 99 spans of 100 saved has gained nothing. Only a node that remembered a batch's saved spans, or a sender that was told them, would change that. Neither was built.
