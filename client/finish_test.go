@@ -43,3 +43,44 @@ func TestFinishingWaitsOutWordOfAKilledNodeThoughAnotherIsSilent(t *testing.T) {
 		}
 	})
 }
+
+// Nodes 6 and 7 answer, and are slow to learn the version.
+func TestFinishingWaitsOnlyForNodesThatCanHearOfIt(t *testing.T) {
+	const slow = time.Minute
+	for name, c := range map[string]struct {
+		partners    map[int]int
+		least, most time.Duration
+	}{
+		"each is cut off":           {nil, 8 * time.Second, 10 * time.Second},
+		"they are cut off together": {map[int]int{6: 7, 7: 6}, 8 * time.Second, 10 * time.Second},
+		"one hears a peer":          {map[int]int{6: 0}, slow, slow + time.Second},
+		"a peer hears one":          {map[int]int{0: 7}, slow, slow + time.Second},
+	} {
+		onVirtualTime(t, func(t *testing.T) {
+			f, db := start(t, 8)
+			began := time.Now()
+			rosterOf := func(node int, asked call) protocol.RosterReply {
+				return *routetest.Decode[protocol.RosterReply](f.Handle(f.addrs[node], asked.method, asked.request)[0])
+			}
+			f.handle(func(asked call) ([][]byte, error) {
+				if asked.method != protocol.MethodRoster {
+					return f.honest(asked)
+				}
+				reply, version := rosterOf(asked.node, asked), format.Latest
+				if asked.node >= 6 && time.Since(began) < slow {
+					version--
+				}
+				reply.Upgrade = protocol.UpgradeProgress{Version: version, Stored: version, Latest: format.Latest}
+				if partner, has := c.partners[asked.node]; has {
+					reply.Heard = append(reply.Heard, rosterOf(partner, asked).Node)
+				}
+				return answer(&reply)
+			})
+			u, err := db.FinishUpgrade(t.Context(), client.FinishOptions{})
+			must(t, err)
+			if took := time.Since(began); took < c.least || took > c.most || (len(u.Waiting) > 0) != (took < slow) {
+				t.Errorf("%s: it took %v, and left %q", name, took, u.Waiting)
+			}
+		})
+	}
+}

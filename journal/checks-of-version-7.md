@@ -209,4 +209,4 @@ At a load of 170, five corrections ended as unknown over 34 stops by SIGTERM, an
 One lead was only read: a point in doubt that is judged while a longer retention is proposed, and not yet applied, might be stored again after it has expired.
 
 **A tester of the fixes of queries and settings,** at 473c46a7, found that a node which misses `upgrade finish` keeps old settings, two more strays that count twice, and a total that had become ten times slower. Its 5,600 totals and increases beside kills had no wrong row.
-Once `upgrade finish` did not end in 150 s, while a node was cut off from its peers but not from the command. That was not followed up.
+Once `upgrade finish` did not end in 150 s, while a node was cut off from its peers but not from the command. That has [since been mended](bugs/finish-waits-for-a-node-that-is-cut-off.md).

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -106,6 +107,31 @@ func (r roster) upgrade() Upgrade {
 	return u
 }
 
+// inTouch leaves out the nodes that no chain of partners joins to one that has the cluster's version. Only peers bring that news.
+func (r roster) inTouch() roster {
+	reached, _ := r.versions()
+	partners := map[string][]string{}
+	var due []string
+	for _, reply := range r {
+		name := reply.Node.Name
+		for _, partner := range reply.Heard {
+			partners[name], partners[partner.Name] = append(partners[name], partner.Name), append(partners[partner.Name], name)
+		}
+		if reply.Upgrade.Version == reached {
+			due = append(due, name)
+		}
+	}
+	joined := map[string]bool{}
+	for ; len(due) > 0; due = due[1:] {
+		if !joined[due[0]] {
+			joined[due[0]], due = true, append(due, partners[due[0]]...)
+		}
+	}
+	nodes := maps.Clone(r)
+	maps.DeleteFunc(nodes, func(_ string, reply *protocol.RosterReply) bool { return !joined[reply.Node.Name] })
+	return nodes
+}
+
 func (u *Upgrade) checkReady(options FinishOptions) error {
 	switch {
 	case len(u.OlderNodes) > 0:
@@ -129,12 +155,17 @@ func someOf(names []string) string {
 
 // FinishUpgrade raises the cluster's version to the latest that its nodes speak. There is no way back: earlier programs are refused from then on.
 // It fails with ErrInvalid, and changes nothing, while one of those runs, or a restore is unfinished at version 6. Nodes that are switched off do not count. It returns once every
-// node that answers has stored the version, their ranges have logged it, and exchanges are under their meters. After any other error, call it again. It needs the admin right.
+// node that answers has stored the version, their ranges have logged it, and exchanges are under their meters. It waits only a few seconds for those that are cut off from their peers,
+// which Waiting then names. After any other error, call it again. It needs the admin right.
 func (c *Client) FinishUpgrade(ctx context.Context, options FinishOptions) (Upgrade, error) {
+	var raised time.Time
 	// A node that has just been stopped is still reported by its peers.
 	for told, heardUntil := false, time.Now().Add(protocol.KeptApartLasts+remote.PollInterval); ; {
 		asked := time.Now() // a silent node makes the survey end long after the others' replies
 		nodes, u, err := c.surveyUpgrade(ctx)
+		if err == nil && u.Version == u.Next && raised.IsZero() {
+			raised = time.Now()
+		}
 		switch {
 		case err != nil:
 		case u.Version < u.Next:
@@ -148,7 +179,7 @@ func (c *Client) FinishUpgrade(ctx context.Context, options FinishOptions) (Upgr
 			} else if told { // the entry may yet be committed
 				return u, fmt.Errorf("%w: the version may still rise: %s", route.ErrUnknown, err.Error())
 			}
-		case len(u.Waiting) == 0:
+		case len(u.Waiting) == 0, asked.Sub(raised) > hearingLagsBy && len(nodes.inTouch().upgrade().Waiting) == 0:
 			if err = c.finishMovingExchanges(ctx, options); err == nil {
 				return u, nil
 			}
