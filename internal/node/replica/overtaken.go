@@ -47,7 +47,7 @@ func (s *seat) orderOf(w *Write, commit uint64) ordering.Order {
 		return s.orderOfAdds(w, commit)
 	}
 	seen := s.indexOf(w.Seen)
-	if seen > commit || s.precedesRestore(seen) || s.refusesOldExchanges(w) {
+	if seen > commit || s.precedesRestore(seen) || s.precedesRule(seen) || s.refusesOldExchanges(w) {
 		return ordering.TurnedBack
 	}
 	if w.ordinary() && s.leader.deletes.Proposal() != 0 {
@@ -59,6 +59,10 @@ func (s *seat) orderOf(w *Write, commit uint64) ordering.Order {
 	}
 	return s.place(w, &ordering.Piece{Seen: seen, BeganBy: s.indexOf(w.BeganBy), Deleted: deleted, Firm: !w.ordinary()})
 }
+
+// precedesRule reports whether a write's sender has yet to show that it is still there after the last change of ids.
+// The old rule's turns no longer keep it out, and the new one would pass on a value that it took from a write under the old.
+func (s *seat) precedesRule(seen uint64) bool { return seen < s.indexOf(s.state.Doubted) }
 
 // orderOfAdds is orderOf for them. They give way to no write, nor does any to them, since they show nobody to be still there.
 func (s *seat) orderOfAdds(w *Write, commit uint64) ordering.Order {
