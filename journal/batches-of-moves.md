@@ -41,3 +41,5 @@ A sender that hangs up before the answer still gets nowhere with corrections.
 
 **One meter on several feeders** still takes its turns one after another, which can use up a caller's own deadline. By the code, each costs five syncs in a row: the entry, the yield, the points, the amendment and the payment.
 To list all entries at once would save one of five, where the known bug's test needs half. Turns for different times cannot overlap either, since a yield voids any registration from before it. Neither was built.
+
+A later reading found nothing small either. Only a turn that several feeders hold together would take them out of series, and a range's record and its payers count on one holder.

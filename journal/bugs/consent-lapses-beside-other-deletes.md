@@ -23,6 +23,11 @@ What voids a ticket is unchanged, so a late delete still takes no later write.
 **Still open.** At 20 deletes a second, through nine faults in five minutes, nine HTTP deletes and three writes failed that were owed service. Their causes were not traced one by one.
 A new leader voids all tickets, and counts a write's second anew. `TestKnownBugAFailedLeaderEndsAConsent` shows the first.
 
+**Read again, and not built.** A ticket is a random number in one leader's memory. To outlast that leader it would have to name a log index, and the next would have to show that no later entry wrote to its selection.
+Its trail takes all earlier entries for written, so it would need a search of the log, and a new form of ticket. That is a new mechanism.
+`TestKnownBugASlowConsentLapsesOnBusyKeys` has an answer that comes three times as late as a write may be held. Either those writes wait as long, or the delete takes points that came after the question.
+A third way is a delete that spares them, which needs each point's index in the store.
+
 **A repeated question** got the standing ticket, though a write that had waited its second was about to void that. The leader could not tell it from an answer, which needs that very ticket.
 From version 5 a question says so, and waits for such a write. `TestAFreshConsentStandsAmongManyDeletesOfBusyKeys` was seen to fail without that. It used to ask that one ticket stand for 3 s, which two other tests forbid. The run above was not repeated.
 

@@ -9,4 +9,7 @@
 **What is left.** ADBC asks for every column of every table as it connects. Without the attributes, or with the last that were seen, that answer would be wrong and unmarked.
 It could be right only if every node kept their names, and a load waited for all. `TestKnownBugADBCNeedsTheAttributesToConnect` shows it.
 
+**Read again, and not built.** ADBC's statement has no condition by which the catalogue could leave `meters` out. SQL has no partial answers, so leaving it out with a warning would break that promise for every tool that lists columns.
+Answering just that text without the attributes would give one driver's statement a wrong answer on purpose, and last only until its next release.
+
 **Test.** `TestOnlyALookUpThatMayShowMetersNeedsTheAttributes` has the joins of both drivers' statements. The real drivers were run only with the range up.

@@ -29,4 +29,6 @@ So it was dropped, and `TestSlowScansAmongPromptOnesAreNotRaced` keeps it out. T
 **Not built.** A keeper could turn a scan away once none of its reads has ended for 150 ms, which a disk that is only queued would seldom show. But throttled disks work in slices of about that length, and so may a disk that is flushing.
 Each mistake sends the scan to a keeper that needs 4 to 20 times the disk, as above. It should be measured on capped disks before it is taken.
 
+**Read again.** For its first 200 ms, a client sees the same of a hung read as of the slow one in `TestSlowScansAmongPromptOnesAreNotRaced`. So no change to the client meets both tests, and only the keeper's own refusal, above, is left. It was not built.
+
 **Tests.** `TestADiskWhoseReadsHangGivesUpLeadership` and `TestAWriteDoesWithoutALookUpThatHangs` both failed without the fix. On FUSE, all 29 writes of one run were then acknowledged, and `status` named the disk.

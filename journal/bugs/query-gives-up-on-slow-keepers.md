@@ -20,3 +20,7 @@ A first try kept 3,878 calls open through such a pause, so a client with over 12
 
 **A failure that was not this one.** `meterlab check --erase --seed 270107` failed one call after 3 s. It was a feeder's increase, made while three of the five seats of a range of the directory were down.
 Such a query [needs the directory](transferred-meter-counts-on-both-feeders.md), as the promises say, and the checker did not yet know that.
+
+**The half minute, tried again.** With `hearsNobody` switched off, a silent cluster fails a query after 3 s, and `TestKnownBugAQueryWaitsHalfAMinuteIfEveryNodeIsSilent` no longer shows its bug.
+But that rule is all that serves the round trips of 3.2 s above. For its first 3 s such a client sees exactly what one of a silent cluster does, which is nothing, so no rule can meet both tests.
+A late error costs less than a refused query that is owed, so it stays.

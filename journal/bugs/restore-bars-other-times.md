@@ -19,5 +19,6 @@ A second model read the first trial of this, and changed two things:
 **Cost.** During such a survey, each reply from the empty feeder takes one more scan, up to its first point. That was not measured.
 
 **Left.** A query that has a reading with no feeder, among those keys and times, waits even if that is no copy: only the survey can tell. `TestKnownBugTheSurveyOfARestoreBarsReadingsThatAreNoCopies` shows it. Before `upgrade finish`, all times are barred.
+A later reading found no small mend. The keeper has no word of which readings the restore brought, and to ask their feeders for each query would be the survey over again.
 
 **Tests.** `TestTheSurveyOfARestoreBarsOnlyItsTimes`, which catches the planted bug "pass a survey with a copy", and `TestAScanWouldGiveWhatWasDeletedAfterItBegan`. `TestTheSurveyOfARestoreBarsNoTimesWithoutPoints` failed without the second fix.

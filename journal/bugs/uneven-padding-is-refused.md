@@ -11,6 +11,9 @@ It has the very form of the sound `300,20,`, so no rule takes one and refuses th
 
 **Considered again.** The narrowest excuse is for a file whose width changes only once, since each of its two parts would be taken alone. But the file that undid 254048ef can be one such, so it was not built.
 
+**Tried a third time.** A row passed if surely padded rows outnumbered the narrower ones by over 16 to one. The known bug's file was then taken, and the other tests of padding and commas passed.
+So was its twin: `1,5,`, 198 padded whole numbers, and `2,`. That file's last row shows that its writer leaves pads out, so its first may well be 1.5, and it was saved as 1 and 5. The two differ only in their digits. The change was dropped.
+
 **Open.** Undoing bdbd0e8e would also save wrong values silently. Pad all rows alike.
 
 **Test.** `TestKnownBugOneNarrowerRowOutweighsAllThePaddedOnes`.

@@ -16,4 +16,4 @@
 
 **Test.** `TestAWitnessThatLeadsRegistersEachMeterOnce` failed 8 of 8 seeds before. Ordinary storms seldom reach the code: 7 writes in 60 seeds with every partition bridged.
 So witnesses were made to lead always, and 8,500 writes then took it, in 40 seeds each of `--erase`, `--join`, `--switch` and `--ids`. One seed of `--ids` failed, for a refused read. Its reading had rightly got two values while ids were per feeder.
-Of 240 seeds of `--ids`, reads were so refused in 3 with the fix, in 5 without it, and in 2 of the program from before, with keepers leading. Only that one seed was read.
+Of 240 seeds of `--ids`, reads were so refused in 3 with the fix, in 5 without it, and in 2 of the program from before, with keepers leading. Only that one seed was read. Such refusals have [since been traced](a-late-write-crosses-a-change-of-ids.md#the-refused-reads-of---ids).
