@@ -1,6 +1,10 @@
 package client_test
 
 import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -8,6 +12,7 @@ import (
 	"meterline/client"
 	"meterline/internal/base/format"
 	"meterline/internal/caller/route/routetest"
+	"meterline/internal/cluster"
 	"meterline/internal/wire/protocol"
 )
 
@@ -83,4 +88,42 @@ func TestFinishingWaitsOnlyForNodesThatCanHearOfIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Node 7 runs the earlier program. No peer hears it or links to it, so only its seat leads there.
+func TestNodesThatTheirPeersHaveLostAreAskedToo(t *testing.T) {
+	onVirtualTime(t, func(t *testing.T) {
+		f, db := start(t, 8)
+		lost := cluster.Node{Name: "lost", Addr: f.addrs[7]}
+		f.handle(func(c call) ([][]byte, error) {
+			switch {
+			case c.method == protocol.MethodAside && c.node == 7:
+				return answer(&protocol.AsideReply{Stores: []protocol.Aside{{ID: 1}}})
+			case c.method == protocol.MethodAside:
+				return answer(&protocol.AsideReply{})
+			case c.method == protocol.MethodUpgrade:
+				return answer(&protocol.Fault{})
+			case c.method != protocol.MethodRoster:
+				return f.honest(c)
+			}
+			reply := protocol.RosterReply{
+				Node: cluster.Node{Name: fmt.Sprint("n", c.node), Addr: f.addrs[c.node]}, Condition: protocol.Condition{Seats: 1},
+				Upgrade: protocol.UpgradeProgress{Version: format.Latest - 1, Latest: format.Latest},
+			}
+			if c.node == 7 {
+				reply.Node, reply.Upgrade.Latest = lost, format.Latest-1
+			} else if routetest.Decode[protocol.RosterRequest](c.request).Silent {
+				reply.Seats = []protocol.NamedSeat{{Node: lost}}
+			}
+			return answer(&reply)
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if _, err := db.FinishUpgrade(ctx, client.FinishOptions{}); !errors.Is(err, client.ErrInvalid) || !strings.Contains(err.Error(), "stop them first: lost") {
+			t.Errorf("finishing ends with %v", err)
+		}
+		if asides, err := db.Asides(t.Context()); err != nil || len(asides) != 1 {
+			t.Errorf("the asides are %v: %v", asides, err)
+		}
+	})
 }

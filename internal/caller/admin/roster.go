@@ -71,9 +71,9 @@ func (c *Client) outwaitHearing(ctx context.Context, ask func() (roster, error),
 	}
 }
 
-// joinedRoster is for answers that rest on the roster alone.
+// joinedRoster is for answers that rest on the roster alone. It asks nodes that their peers have lost too, since those may only be cut off.
 func (c *Client) joinedRoster(ctx context.Context) (roster, error) {
-	ask := func() (roster, error) { return c.roster(ctx, protocol.RosterRequest{}) }
+	ask := func() (roster, error) { return c.roster(ctx, protocol.RosterRequest{Silent: true}) }
 	return c.outwaitHearing(ctx, ask, func(roster) bool { return false })
 }
 
