@@ -239,3 +239,5 @@ Seven scripts were outdated, and [are adapted](../experiments/adapted-checks/REA
 | `backlog-of-switched-meters-fails-queries` | It passed. **Its control failed:** one total took 5.09 s. | Not yet run alone. |
 | `feederless-correction-is-never-saved` | **Could not tell:** 40 lines took 0.86 s, and it allows 0.5. | Not yet run alone. |
 | `k50` | **Neither could tell,** for want of idle cores. No write failed. | Not yet run alone. |
+
+Once `upgrade finish` did not end in 150 s, while a node was cut off from its peers but not from the command. That has [since been mended](bugs/finish-waits-for-a-node-that-is-cut-off.md).
