@@ -210,7 +210,7 @@ At a load of 170, five corrections ended as unknown over 34 stops by SIGTERM, an
 One lead, of a point in doubt beside a longer retention, was [a bug](bugs/a-point-in-doubt-outlasted-its-expiry.md).
 
 **A tester of the fixes of queries and settings,** at 473c46a7, found that a node which misses `upgrade finish` keeps old settings, two more strays that count twice, and a total that had become ten times slower. Its 5,600 totals and increases beside kills had no wrong row.
-Once `upgrade finish` did not end in 150 s, while a node was cut off from its peers but not from the command. That was not followed up.
+Once `upgrade finish` did not end in 150 s, while a node was cut off from its peers but not from the command. That has [since been mended](bugs/finish-waits-for-a-node-that-is-cut-off.md).
 
 ## The whole set of scripts at 1d8fd2f9
 
@@ -236,8 +236,6 @@ Seven scripts were outdated, and [are adapted](../experiments/adapted-checks/REA
 | script | on full cores | again |
 |---|---|---|
 | `totals-wait-for-each-others-memory` | **It and its control failed,** with under half a core for their nodes. | Both passed on four less busy cores. |
-| `backlog-of-switched-meters-fails-queries` | It passed. **Its control failed:** one total took 5.09 s. | Not yet run alone. |
-| `feederless-correction-is-never-saved` | **Could not tell:** 40 lines took 0.86 s, and it allows 0.5. | Not yet run alone. |
-| `k50` | **Neither could tell,** for want of idle cores. No write failed. | Not yet run alone. |
-
-Once `upgrade finish` did not end in 150 s, while a node was cut off from its peers but not from the command. That has [since been mended](bugs/finish-waits-for-a-node-that-is-cut-off.md).
+| `backlog-of-switched-meters-fails-queries` | It passed. **Its control failed:** one total took 5.09 s. | Not run again. |
+| `feederless-correction-is-never-saved` | **Could not tell:** 40 lines took 0.86 s, and it allows 0.5. | It passed alone on eight cores. |
+| `k50` | **Neither could tell,** for want of idle cores. No write failed. | It passed alone on eight cores. Its control was not run again. |
