@@ -17,6 +17,7 @@ import (
 // Client is safe for concurrent use.
 type Client struct {
 	remote *remote.Cluster
+	claims claims
 }
 
 // New returns a client that lasts until the cluster is closed.

@@ -45,9 +45,7 @@ func (r *restore) holds(extents []backup.Extent) (holds []restoring.Hold) {
 			holds = append(holds, restoring.Hold{Span: withNoFeeder(keys.Span(e.Meters)), From: e.From, To: e.To, Guard: true})
 		}
 	}
-	if r.owes.any() {
-		holds = append(holds, allWrites)
-	}
+	holds = append(holds, r.holdsForRules()...)
 	return slices.Concat(holds, r.hidingPlaces(wanted), r.corrections(wanted), r.signs(wanted), r.exchangeGuards(), r.expiring)
 }
 

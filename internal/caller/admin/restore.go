@@ -62,24 +62,8 @@ func (c *Client) Restore(ctx context.Context, source Storage, options RestoreOpt
 	return c.RestoreClaimed(ctx, source, options, 0)
 }
 
-// ClaimRestore only marks a restore's keys. It is for a gateway, which cannot know how long a request was on its way: nothing can be
-// written there while the claim stands, so a request that quotes it undoes nothing. Unless RestoreClaimed has taken it up, it lapses after life.
-// The marks of an interrupted restore stay.
-func (c *Client) ClaimRestore(ctx context.Context, source Storage, options RestoreOptions, life time.Duration) (claim uint64, err error) {
-	r, err := c.planRestore(ctx, source, options, 0)
-	if err != nil {
-		return 0, explainBackup(err)
-	}
-	r.order.Tentative = true
-	if _, err = r.step(ctx, restoring.Claim); err != nil {
-		life = 0
-	}
-	time.AfterFunc(life, func() { _, _ = r.step(c.remote.Closed, restoring.Withdraw) }) // a mark that stays is shown, as that of any interrupted restore
-	return r.order.Run, explainBackup(err)
-}
-
-func (c *Client) planRestore(ctx context.Context, source Storage, options RestoreOptions, claim uint64) (r *restore, err error) {
-	order := restoring.Order{Name: restoring.Name{Flags: options.flags()}, Run: rand.Uint64() | 1, Follows: claim, Strict: true}
+func (c *Client) planRestore(ctx context.Context, source Storage, options RestoreOptions, order restoring.Order) (r *restore, err error) {
+	order.Name.Flags, order.Run, order.Strict = options.flags(), rand.Uint64()|1, true
 	r = &restore{client: c, options: options, order: order, horizon: keys.MinTime}
 	if r.chosen, err = options.open(c.withTimeout(source)); err != nil {
 		return nil, err
@@ -93,7 +77,7 @@ func (c *Client) planRestore(ctx context.Context, source Storage, options Restor
 // RestoreClaimed is Restore, but fails with ErrInvalid unless the claim, if it is not zero, still stands on all its keys.
 func (c *Client) RestoreClaimed(ctx context.Context, source Storage, options RestoreOptions, claim uint64) (report BackupReport, err error) {
 	defer func() { err = explainBackup(err) }()
-	r, err := c.planRestore(ctx, source, options, claim)
+	r, err := c.planRestore(ctx, source, options, restoring.Order{Follows: claim})
 	if err != nil {
 		return report, err
 	}

@@ -15,7 +15,7 @@ func (h *Host) reportingChanges(request *protocol.ScanRequest, done func(ReadGra
 		default:
 			past, _ := s.state.Past.Get()
 			grant.Changes = &changes.Report{
-				Epoch: s.state.Descriptor.Epoch, Index: s.state.Applied.Index, Branches: past.BackTo(request.ChangesSince, s.state.Branches), Restored: s.state.RestoreMarked,
+				Epoch: s.state.Descriptor.Epoch, Index: s.state.Applied.Index, Branches: past.BackTo(request.ChangesSince, s.state.Branches), Restored: s.state.Restored(),
 				Record: *s.state.Changes.Part(request.Selection.Span, request.ChangesSince),
 			}
 			grant.Recorded = s.state.Descriptor.Span

@@ -3,7 +3,9 @@ package rangestate
 import (
 	"slices"
 
+	"meterline/internal/base/format"
 	"meterline/internal/cluster/restoring"
+	"meterline/internal/cluster/turns"
 	"meterline/internal/cluster/whereabouts"
 	"meterline/internal/points/keys"
 )
@@ -60,8 +62,23 @@ func (s *State) stepRestore(c *Change) bool {
 		s.Lifted = append(slices.Clone(s.Lifted[max(0, len(s.Lifted)+1-maxLifted):]), c.Order.Run)
 	}
 	s.setRestores(marks)
-	s.RestoreMarked = s.Applied.Index
+	restored := s.Restored()
+	if s.noteRestore(); c.Order.Step == restoring.Claim || c.Order.Step == restoring.Withdraw {
+		_ = s.BeforeClaims.Set(s, turns.Index(restored)) // version 6 counted every step
+	}
 	return true
+}
+
+func (s *State) noteRestore() {
+	s.RestoreMarked, s.BeforeClaims = s.Applied.Index, format.Field[format.V7, turns.Index]{}
+}
+
+// Restored is the latest step of a restore that may have changed points. One that is refused or never confirmed takes none.
+func (s *State) Restored() uint64 {
+	if before, onlyClaims := s.BeforeClaims.Get(); onlyClaims {
+		return uint64(before)
+	}
+	return s.RestoreMarked
 }
 
 func (s *State) judgeByRestores(w *Write) Verdict {
@@ -85,7 +102,8 @@ func (s *State) markRestore(c *Change) bool {
 			marks = append(marks, selection.Span)
 		}
 	}
-	s.Unrestored, s.RestoreMarked = marks, s.Applied.Index
+	s.Unrestored = marks
+	s.noteRestore()
 	return true
 }
 

@@ -90,6 +90,8 @@ type State struct {
 	Fencing format.Field[format.V7, Fences]
 	// Settings are for nodes that cannot read the first range.
 	Settings format.Field[format.V7, cluster.SettingCopies]
+	// BeforeClaims is what RestoreMarked was before the latest steps, if those only claimed or withdrew. It is read through Restored.
+	BeforeClaims format.Field[format.V7, turns.Index]
 }
 
 // Genesis returns the first state of a founding range.

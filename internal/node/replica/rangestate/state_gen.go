@@ -589,10 +589,10 @@ type plainState State
 
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) ([]byte, error) {
-	if z.Past.IsZero() && z.Presplit.IsZero() && z.Fencing.IsZero() && z.Settings.IsZero() {
+	if z.Past.IsZero() && z.Presplit.IsZero() && z.Fencing.IsZero() && z.Settings.IsZero() && z.BeforeClaims.IsZero() {
 		return (*plainState)(z).MarshalMsg(b)
 	}
-	return format.AppendExtended(b, (*plainState)(z), format.SlotOf(&z.Past), format.SlotOf(&z.Presplit), format.SlotOf(&z.Fencing), format.SlotOf(&z.Settings))
+	return format.AppendExtended(b, (*plainState)(z), format.SlotOf(&z.Past), format.SlotOf(&z.Presplit), format.SlotOf(&z.Fencing), format.SlotOf(&z.Settings), format.SlotOf(&z.BeforeClaims))
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
@@ -602,13 +602,14 @@ func (z *State) UnmarshalMsg(b []byte) ([]byte, error) {
 	z.Presplit = unset.Presplit
 	z.Fencing = unset.Fencing
 	z.Settings = unset.Settings
+	z.BeforeClaims = unset.BeforeClaims
 	if !format.IsExtended(b) {
 		return (*plainState)(z).UnmarshalMsg(b)
 	}
-	return format.ReadExtended(b, (*plainState)(z), format.SlotOf(&z.Past), format.SlotOf(&z.Presplit), format.SlotOf(&z.Fencing), format.SlotOf(&z.Settings))
+	return format.ReadExtended(b, (*plainState)(z), format.SlotOf(&z.Past), format.SlotOf(&z.Presplit), format.SlotOf(&z.Fencing), format.SlotOf(&z.Settings), format.SlotOf(&z.BeforeClaims))
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *State) Msgsize() int {
-	return format.SizeExtended((*plainState)(z), format.SlotOf(&z.Past), format.SlotOf(&z.Presplit), format.SlotOf(&z.Fencing), format.SlotOf(&z.Settings))
+	return format.SizeExtended((*plainState)(z), format.SlotOf(&z.Past), format.SlotOf(&z.Presplit), format.SlotOf(&z.Fencing), format.SlotOf(&z.Settings), format.SlotOf(&z.BeforeClaims))
 }

@@ -78,7 +78,8 @@ func (s *State) changeTurns(c *turns.Change) {
 		_ = s.Turns.ChangedBy.Set(s, s.Turns.Rule) // version 4 did not keep it
 	}
 	if c.Surveyed != nil && !c.Surveyed.Doubted.Empty() {
-		s.Unrestored, s.RestoreMarked = append(slices.Clip(s.Unrestored), c.Surveyed.Doubted), s.Applied.Index
+		s.Unrestored = append(slices.Clip(s.Unrestored), c.Surveyed.Doubted)
+		s.noteRestore()
 	}
 }
 

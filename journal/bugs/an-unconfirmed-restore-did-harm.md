@@ -1,0 +1,15 @@
+# A restore that was never confirmed did harm
+
+**Found by** a model that checked the promises against a record, at 1d8fd2f9. Over HTTP a restore takes two requests, and the manual said that the first changes nothing. It claims the restore's keys for 30 s, and that did three kinds of harm.
+
+| how it showed | cause | fix |
+|---|---|---|
+| A new cluster refused all writes for those 30 s. | The claim had [the hold for the backup's rules](an-interrupted-restore-held-all-writes.md), though it gives none. | It takes a hold of no times in every range, which the second request widens. |
+| Every cursor of those ranges was refused for good, as after a restore. So too after a restore that was refused for a damaged backup. | Cursors went by the index of the last step of any kind, which is also the fence for late writes. | From version 7 a range keeps the index from before a run of claims and withdrawals, and cursors go by that. |
+| If the gateway stopped meanwhile, even by SIGTERM, the marks stayed. Queries, loads of attributes and backups failed. | The claim lapsed by a timer in that process. | A client that closes first withdraws its claims, for up to 3 s. |
+
+The second also met a restore that succeeded in under 30 s: its claim's timer then ended the cursors that had been taken since.
+
+**What is left.** A gateway that is killed still leaves its claim, which `status` shows as an unfinished restore. Leaders could withdraw claims by their own timers, but each would do so alone, at its own time and anew after a failover. That is a new mechanism, and was not built.
+
+**Tests.** `TestAnUnconfirmedRestoreLetsLiveReadingsIn`, `TestOnlyARestoreThatMayWriteEndsCursors` and `TestAGatewayThatStopsWithdrawsAnUnconfirmedRestore` each fail without the fix. `TestKnownBugAnUnconfirmedRestoreOutlastsAKilledGateway`.
