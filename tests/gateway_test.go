@@ -26,8 +26,10 @@ func (c *cluster) startGateway(like *node, flags ...string) *node {
 	g.program, err = localcluster.StartProgram(append(argv, flags...), g.log)
 	check(c.t, err)
 	c.t.Cleanup(func() {
-		check(c.t, g.program.Failure())
-		g.terminate()
+		if g.program != nil {
+			check(c.t, g.program.Failure())
+			g.terminate()
+		}
 	})
 	eventually(c.t, "the gateway to start", func() error { return g.get("/ping").is(http.StatusNoContent) })
 	return g
