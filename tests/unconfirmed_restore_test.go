@@ -64,3 +64,11 @@ func TestKnownBugAnUnconfirmedRestoreOutlastsAKilledGateway(t *testing.T) {
 	time.Sleep(pastItsLife)
 	knownbug.Shows(t, c.say("query --feeder 2").is(0))
 }
+
+func TestKnownBugALateFirstRequestEndsARunningRestore(t *testing.T) {
+	_, dest := smallBackup(t)
+	c := newCluster(t, setup{}).found()
+	knownbug.Shows(t, c.restoreWith(dest, client.RestoreOptions{}, "check", func(func()) {
+		c.nodes[0].claimRestore(map[string]any{"path": dest})
+	}))
+}

@@ -8,6 +8,9 @@
 
 **Fix.** An interrupt waits for that step, for up to 25 s, as one does for the removal of a backup's lock. The first try changed only the client, and the test still failed: the command had no handler for signals.
 
+A model that tested that fix found three more ways out: SIGHUP, SIGPIPE from the new notice when the output went to `tee`, and SIGTERM to a gateway that ran the restore.
+The command now takes the first as an interrupt and ignores the second, and a client that closes waits for the step.
+
 **What is left.** After SIGKILL or a second interrupt, or if the command loses the cluster just then, the hold stays. The 503 names the restore, and repeating it or giving it up ends that.
 
 | option for the rest | why not |
@@ -16,4 +19,4 @@
 | Give the rules before the claim | The claim is what keeps a restore that has been given up from setting them. |
 | A hold that lapses | Ranges would have to store and count its time, which is a new mechanism. It would also lapse if the rules had not been given. |
 
-**Tests.** `TestAnInterruptedRestoreLetsLiveReadingsIn` failed without the fix. `TestKnownBugARestoreThatIsKilledInItsPauseHoldsAllWrites`.
+**Tests.** `TestAnInterruptedRestoreLetsLiveReadingsIn` failed without the fix. `TestAGatewayThatStopsInARestoresPauseLetsLiveReadingsIn`. `TestKnownBugARestoreThatIsKilledInItsPauseHoldsAllWrites`.

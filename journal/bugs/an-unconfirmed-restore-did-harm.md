@@ -12,4 +12,7 @@ The second also met a restore that succeeded in under 30 s: its claim's timer th
 
 **What is left.** A gateway that is killed still leaves its claim, which `status` shows as an unfinished restore. Leaders could withdraw claims by their own timers, but each would do so alone, at its own time and anew after a failover. That is a new mechanism, and was not built.
 
-**Tests.** `TestAnUnconfirmedRestoreLetsLiveReadingsIn`, `TestOnlyARestoreThatMayWriteEndsCursors` and `TestAGatewayThatStopsWithdrawsAnUnconfirmedRestore` each fail without the fix. `TestKnownBugAnUnconfirmedRestoreOutlastsAKilledGateway`.
+A first request that comes while the same restore runs still takes its marks over, and so ends it. Ranges cannot tell that run from an interrupted one, which the request must be able to resume.
+It could quote the running one's number in place of taking over, but ranges may hold different numbers after an interrupted claim, and a consent has room for one.
+
+**Tests.** `TestAnUnconfirmedRestoreLetsLiveReadingsIn`, `TestOnlyARestoreThatMayWriteEndsCursors` and `TestAGatewayThatStopsWithdrawsAnUnconfirmedRestore` each fail without the fix. `TestKnownBugAnUnconfirmedRestoreOutlastsAKilledGateway`, `TestKnownBugALateFirstRequestEndsARunningRestore`.

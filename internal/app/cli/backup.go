@@ -192,7 +192,7 @@ func restoreCommand() *cobra.Command {
 	})
 	return connected(cmd, backupTimeout, func(c *client.Client, args []string) error {
 		options.Progress = tellParts(cmd)
-		ctx, stop := untilSignal(cmd.Context())
+		ctx, stop := untilSignalOrHangUp(cmd.Context())
 		defer stop()
 		defer context.AfterFunc(ctx, func() { sayf(cmd.ErrOrStderr(), "stopping; wait for that, or all writes may stay held") })()
 		return report(c.Restore(ctx, storage(args[0]), options))

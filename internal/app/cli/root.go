@@ -100,3 +100,15 @@ func untilSignal(parent context.Context) (context.Context, context.CancelFunc) {
 	context.AfterFunc(ctx, stop)
 	return ctx, stop
 }
+
+// untilSignalOrHangUp is for a command that must finish a step even if its terminal, or the reader of its output, has gone.
+// A closing terminal can send SIGHUP twice, so that one never kills the process.
+func untilSignalOrHangUp(parent context.Context) (context.Context, context.CancelFunc) {
+	signal.Ignore(syscall.SIGPIPE)
+	ctx, stop := untilSignal(parent)
+	if signal.Ignored(syscall.SIGHUP) { // as under nohup
+		return ctx, stop
+	}
+	ctx, stopHangUps := signal.NotifyContext(ctx, syscall.SIGHUP)
+	return ctx, func() { stopHangUps(); stop() }
+}

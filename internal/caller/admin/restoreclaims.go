@@ -11,9 +11,12 @@ import (
 // partingTime bounds what a client that closes spends on withdrawing its claims.
 const partingTime = 3 * time.Second
 
-// claims are the tentative runs that have yet to lapse. Only their client ends their marks.
+// claims are the marks that nobody but their client will end.
 type claims struct {
-	mu       sync.Mutex
+	// pausing is held for reading by each restore that holds all writes.
+	pausing sync.RWMutex
+	mu      sync.Mutex
+	// standing are the tentative runs that have yet to lapse.
 	standing map[*restore]*time.Timer
 }
 
@@ -43,8 +46,10 @@ func (c *Client) ClaimRestore(ctx context.Context, source Storage, options Resto
 	return claim, explainBackup(err)
 }
 
-// WithdrawClaims is for a client that is about to close.
-func WithdrawClaims(c *Client) {
+// EndClaims is for a client that is about to close. It waits until no restore holds all writes, and withdraws the tentative runs.
+func EndClaims(c *Client) {
+	c.claims.pausing.Lock()
+	defer c.claims.pausing.Unlock()
 	ctx, cancel := context.WithTimeout(c.remote.Closed, partingTime)
 	defer cancel()
 	c.claims.mu.Lock()

@@ -92,6 +92,8 @@ func (r *restore) claim(ctx context.Context) (restoring.Marks, error) {
 		lasting, cancel := backup.Outlast(ctx, rulesGrace)
 		defer cancel()
 		ctx = lasting
+		r.client.claims.pausing.RLock()
+		defer r.client.claims.pausing.RUnlock()
 	}
 	marks, err := r.step(ctx, restoring.Claim)
 	if err == nil {
