@@ -239,3 +239,23 @@ Seven scripts were outdated, and [are adapted](../experiments/adapted-checks/REA
 | `backlog-of-switched-meters-fails-queries` | It passed. **Its control failed:** one total took 5.09 s. | Not run again. |
 | `feederless-correction-is-never-saved` | **Could not tell:** 40 lines took 0.86 s, and it allows 0.5. | It passed alone on eight cores. |
 | `k50` | **Neither could tell,** for want of idle cores. No write failed. | It passed alone on eight cores. Its control was not run again. |
+
+## The last testers
+
+Each was a model that wrote none of the code, and had about 50 minutes on four or five shared cores, at 1d8fd2f9. None lost a point or got a new wrong answer.
+
+| part | what it ran | finds |
+|---|---|---|
+| The relay, deletes, restores and the upgrade | 21 runs against a model of each reading, five with couriers: 7,000 scattered writes, 10,700 reads, 2,500 deletes, 521 faults and 18 accepted losses. 411 queries in mixed clusters. Its checker met no planted error. | `upgrade finish` passed over a running node of 0.6.0. |
+| The promises, listed anew, through every interface | 17 records: 177,000 calls, 380 faults and 27 restores. Not clocks, accepted losses, S3, TLS, overload, the estimator's rules or import's guesses. | Five in restores: [one](bugs/an-interrupted-restore-held-all-writes.md) and [four](bugs/an-unconfirmed-restore-did-harm.md). Eighteen [claims](true-documents.md). |
+| Overloads and cold starts, with faults | 27 runs on 6 to 68 nodes, with 163 faults: 202,000 answers checked, 104,000 refused or failed, and 30 million points read back | A client's corrections waited behind its own queries. |
+
+Three of the second tester's 60,000 owed calls failed. They were scattered writes that ended as unknown with every node up, as a cut between clients and two nodes healed. That was not traced.
+It changed four rules of its checker after their alarms. Two of those changes accept real behaviour: the order of last readings with ids per feeder, and an estimated increase beside a refiling.
+
+Leads that nobody followed:
+
+- In a burst, 78 to 100% of HTTP writes got 503 if several writers sent the same meters with and without a feeder. That was one run, with no control.
+- Opening 40 totals before reading any takes 2.1 s on an idle cluster. Single increases took up to 63 s in an overload.
+- Two alarms in races of writers with changes of ids were put down to a read that is no snapshot, and to the known gap at version 6. Neither was repeated.
+- In loads by district on 240 servers, one node gathered 86 to 133 seats.

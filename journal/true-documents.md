@@ -27,3 +27,8 @@ The rule was to mend the product where it could be mended, and only otherwise th
 
 Of the dropped promises, each had a test or a rule of the history checker, and is back: linearizable keys, leaders in an overload, writes by way of another seat, slow readers, writes that travel together, promise 3 after a failed query, refiled readings, and collectors.
 [The page of checks](../docs/internals/checks.md) names their tests.
+
+## A second list
+
+A model that listed the promises of 1d8fd2f9 found eighteen such places. Most were those above, and two were bugs of restores, which are mended.
+The others were claims: which ranges a pull or a delete needs, what a delete selects by, the order of last readings with ids per feeder, a gathered batch's longest wait, and what a sender's hanging up stops. Those pages now say what the program does.
