@@ -13,6 +13,7 @@ belong to the commits they name. Today's are in [performance](../docs/reference/
 | | [The final figures](final-figures.md) | Which targets did version 5 meet? |
 | | [Figures from before version 6 was finished](figures-before-version-6.md) | What did the manual last say, and what has not been measured since? |
 | | [The figures of version 6](figures-of-version-6.md) | Every run, and each target as met, missed or not measured |
+| | [The figures of version 7](figures-of-version-7.md) | What did its fixes cost, beside 0.6.0 and the peer? |
 | | [Bugs or assumptions](assumptions.md) | Which faults give the same input as a sound case? |
 | **Finding keys** | [Key order and the directory](key-order-and-directory.md) | How is a meter found by its number? |
 | | [Short series](short-series.md) | What does a feeder's last five minutes cost the client? |

@@ -1,7 +1,7 @@
 # The figures of version 6
 
 **The problem.** The manual mixed runs of eight commits, most on crowded cores, and no cluster had been timed on more history than its memory held.
-So everything was measured again on a machine that ran nothing else. [Performance](../docs/reference/performance.md) has the method and the results. This entry lists every run, and sets the results against the targets.
+So everything was measured again on a machine that ran nothing else. This entry lists every run, sets the results against the targets, and ends with [the results](#the-results) as the manual gave them.
 
 ## The runs
 
@@ -107,3 +107,122 @@ A target is met only if every run meets it. Linked results are from their own en
 | | PostgreSQL's wire against CSV | 1.5 | 0.94 for loads and 1.52 for registers, likewise | missed |
 | | One transformer's day | 20 ms | 15.5, likewise | met |
 | | The bill's bytes | 2% | 6.0% | missed |
+
+## The results
+
+The method is [today's](../docs/reference/performance.md), and that page still has the runs on years of history.
+
+### The main job
+
+Six nodes on 16 cores hold a tenth of a utility: 4 million meters, written as scattered lines in batches of 5,000. One Go client asks from the other 16 cores.
+Commit dcf46460 took turns with release 0.5.0, on new seeds, with the same driver and each one's own client. The host withheld 1 to 16% of the cores' time.
+A query is *on time* within 100 ms, plus 150 for each million points. A run is *void* if the driver fell behind.
+
+**Calm** is 2,000 `daily` queries a second for 15 s (job `calm`). No call failed, every answer was checked, and every point was read back.
+
+| p99, ms | 0.6.0 | in its third run, which was void | 0.5.0 |
+|---|---|---|---|
+| A meter's hour | 10 to 20 | 221 | 11 to 34 |
+| Its day | 10 to 18 | 118 | 10 to 33 |
+| Its 90 days | 17 to 27 | 156 | 17 to 51 |
+| A feeder's five minutes | 25 to 36 | 229 | 25 to 43 |
+| Its past hour | 11 to 22 | 209 | 15 to 46 |
+| A write | 73 to 100 | 314 | 27 to 151 |
+| A write's median | **49 to 54** | 92 | 15 to 32 |
+| Server cores | 4.7 to 5.7 | 5.4 | 7.6 to 8.4 |
+
+**The burst** is the first 15 s of an outage that strikes 80,000 meters, with 20,000 queries a second (job `outage`). No call failed. A tenth of the answers about a feeder's live readings were checked, and all others.
+
+| p99, ms | 0.6.0 | in its third run, which was void | 0.5.0, all three void |
+|---|---|---|---|
+| A stricken meter's 15 minutes | 49 to 67 | 152 | 89 to 365 |
+| A stricken feeder's five minutes | 49 to 55 | 141 | 75 to 271 |
+| Its hour | 56 to 64 | 141 | 82 to 295 |
+| Any meter's hour | 46 to 63 | 141 | 88 to 330 |
+| Its day | 15 to 22 | 74 | 36 to 75 |
+| Its 90 days | 28 to 30 | 96 | 54 to 78 |
+| Any feeder's five minutes | 44 to 57 | 143 | 81 to 291 |
+| Its past hour | 51 to 66 | 137 | 88 to 357 |
+| A live write | 85 to 108 | 165 | 123 to 161 |
+| Queries on time | 99.7% | 96.9% | 94.3 to 99.6% |
+| Server cores | 6.0 to 6.6 | 6.1 | 8.7 to 9.3 |
+| The driver's cores, with its client | 6.8 to 6.9 | 6.5 | 8.5 to 9.1 |
+
+The first complete version, c53c559, took the same turns with its own driver. Its one sound calm run had p99s of 164 to 214 ms, on 13.7 cores. In its other five runs most queries failed.
+
+The slowest query beside a paused node took 60 to 93 ms at commit 9bf04bf0, and **111** in an earlier run (job `pause`).
+
+### Beside the peer
+
+The peer is one-node VictoriaMetrics 1.151, with `GOGC=400` and its cache of answers off. It neither replicates nor syncs before it acknowledges.
+It took turns with five nodes of each release, on ten cores that the driver shared. Closed loops ran for 1.5 s for a query and 3 s for a write, which leaves out most compaction.
+A sample of the answers was checked, and no call failed. Ratios are taken seed by seed. The commit is 9bf04bf0, and dcf46460 for job `reduced`.
+
+| server CPU for a query, ms (job `raw`) | 0.6.0 | 0.5.0 | peer | against the peer |
+|---|---|---|---|---|
+| A meter's 90 days: the Go client, against the native export | 1.4 to 1.5 | 1.3 to 1.5 | 2.5 to 7.1 | 0.21 to **0.56** |
+| as Arrow, against the same | 13 to 14 | 14 to 15 | | **1.9 to 5.8** |
+| as CSV | 44 to 52 | 45 to 51 | | |
+| as JSON | 73 to 75 | 62 to 77 | 222 to 307 | 0.25 to 0.33 |
+| A feeder's past hour: the Go client | 0.9 to 1.0 | 0.8 to 1.0 | 5.7 to 9.3 | 0.10 to **0.16** |
+| as Arrow | 7.7 to 11 | 7.5 to 11 | | **1.2 to 1.3** |
+| as CSV | 27 to 35 | 27 to 32 | | |
+| as JSON | 31 to 53 | 35 to 47 | 77 to 128 | 0.40 to 0.45 |
+| A meter's hour: the Go client | 0.16 to 0.19 | 0.16 to 0.17 | 0.13 to 0.21 | 0.9 to **1.3** |
+| as JSON | 0.39 to 0.41 | 0.38 to 0.40 | 0.28 to 0.54 | 0.8 to **1.4** |
+
+| the same (job `reduced`) | the Go client | JSON | 0.5.0's JSON | against the peer's JSON |
+|---|---|---|---|---|
+| A meter's 90 days by hour | 0.8 to 0.9 | 3.0 to 3.5 | 3.0 to 3.5 | 0.16 to 0.19 |
+| A feeder's total for an hour | 11 to 14 | 12 to 15 | 12 to 15 | 0.40 to 0.45 |
+| Its increase | 21 to 29 | 28 to 42 | 37 to 44 | **1.2 to 1.7** |
+| Its latest readings | 0.6 to 1.0 | 1.6 to 2.8 | 1.6 to 2.7 | 0.05 to 0.09 |
+| A meter's latest | 0.20 to 0.22 | 0.53 to 0.55 | 0.52 | **3.2 to 4.3** |
+
+| server CPU for a line, µs, among a million meters (job `writes`) | 0.6.0 | 0.5.0 | against the peer |
+|---|---|---|---|
+| District batches of 1,000 | 1.9 to 2.1 | 2.2 to 2.5 | 0.65 to 0.82 |
+| of 10,000 | 1.4 to 1.6 | 1.3 to 1.6 | 0.56 to 0.69 |
+| Scattered batches of 1,000 | 3.7 to 4.0 | 3.4 to 3.7 | **1.2 to 1.5** |
+| of 10,000 | 2.1 to 2.5 | 2.2 to 2.5 | 0.70 to 0.87 |
+| With no feeder tag, 1,000 of either kind | 4.2 to 6.3 | 4.1 to 6.2 | **1.6 to 2.4** |
+| 10,000 | 2.1 to 2.7 | 2.0 to 2.5 | 0.74 to **1.1** |
+
+By each store's count, a copy takes 1.02 to 1.10 bytes a point, and the peer's 1.15 to 1.21. Soon after loading, logs bring ours to **1.5** (job `headline`).
+
+### SQL
+
+In job `month`, 20,000 meters hold 119 million points, loaded meter by meter. Five nodes and the gateway share eight cores, at commit 9bf04bf0, and their CPU is counted less idling.
+DuckDB 1.5 reads sorted Parquet, with statements tuned by hand. Each of ours is the one that an analyst would write. Every answer matched DuckDB's.
+
+| CPU, s | Meterline | DuckDB | ratio |
+|---|---|---|---|
+| Meters' maxima | 1.0 to 1.2 | 2.0 to 2.1 | 0.52 to 0.56 |
+| Monthly energy | 3.7 to 4.1 | 1.9 to 2.2 | **1.8 to 2.0** |
+| Time-of-use bill | 5.1 to 5.4 | 2.7 to 3.6 | **1.4 to 1.9** |
+| Transformers' peaks | 5.2 to 5.4 | 6.5 to 7.2 | 0.73 to 0.81 |
+| Meters' peaks, with their times | 1.2 to 1.6 | 2.7 to 2.8 | 0.44 to 0.58 |
+| Gaps | 1.6 to 1.9 | 1.8 to 3.7 | 0.51 to 0.89 |
+| The month as Parquet | 36 to 37 | 99 to 101 | 0.36 to 0.37 |
+
+DuckDB has four threads and a statement has one core of its gateway, so DuckDB finishes first in all but the gaps.
+
+### Python
+
+`experiments/python/compare.py` reads into pyarrow, at commit 9bf04bf0, and checks that both ways give the same table.
+
+| the reader's and gateway's CPU, ms | the package | Arrow from a gateway |
+|---|---|---|
+| A meter's hour | 0.9 to 1.0 | 1.0 to 1.3 |
+| Its 90 days | 6.5 to 7.8 | 16 to 17 |
+| A feeder's hour | 6.2 to 7.2 | 12 to 16 |
+| The `daily` mix | **2.7 to 3.3** | 4.8 to 5.3 |
+
+### Imports
+
+`experiments/backup-cost/reload.sh` put 31 million points into five new nodes, which shared eight cores with the command, at commit f4ddcde5. Each export afterwards matched the first.
+
+| from | million points a second | CPU, ns a point: command | nodes |
+|---|---|---|---|
+| CSV | 3.5 to 3.6 | 880 to 910 | 410 to 470 |
+| Parquet | 5.5 to 5.8 | **530 to 560** | **290 to 450** |
