@@ -3,7 +3,7 @@
 **The problem.** The manual still had 0.6.0's figures, though the write path had been replaced, and totals, increases and import had been mended. The README also left out a void run and most of the peer's wins.
 So commit ba2329d8 took turns with 4dd2912e, which is 0.6.0, three times. Each had its own driver and client. [Performance](../docs/reference/performance.md) has the method.
 
-The machines had 32 AMD EPYC cores and ran nothing else. In each run of about three minutes, their cores waited 0.4 to 7 s in all for the host. No run was void or left out, no call failed, and no checked answer was wrong.
+The machines had 32 AMD EPYC cores and ran nothing else. In each run of about three minutes, their cores waited 0.4 to 7 s in all for the host. No run was void or left out, no call failed in job `calm` or the closed loops, and no checked answer was wrong.
 
 ## What the fixes cost
 
