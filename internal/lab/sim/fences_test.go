@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meterline/internal/base/flow"
+	"meterline/internal/base/format"
 	"meterline/internal/caller/read"
 	"meterline/internal/caller/settle"
 	"meterline/internal/cluster"
@@ -252,5 +253,28 @@ func TestRangesThatKeepClosingCostTheFirstRangeLittle(t *testing.T) {
 		if raised = s.counts["eras raised"] - raised; raised == 0 || raised > 11*len(s.machines) || deletes < 50 {
 			s.failf("%d deletes in all ranges have cost %d raises", deletes, raised)
 		}
+	})
+}
+
+// hearsay is the version that a caller has heard of.
+type hearsay struct{ version format.Version }
+
+func (h *hearsay) Version() format.Version { return h.version }
+
+func TestALateAddCrossesNoDeleteThatHearsOfVersion7ThroughItsLook(t *testing.T) {
+	tellOfOneReading(t, declared.IDsUndeclared, func(s *oneReading) {
+		late, heard := s.abandonOffer(), &hearsay{format.V6{}.Version()}
+		s.do("a delete by meter", func(c settle.Cluster) error {
+			return settle.WithListingClosed(c, heard, []string{"relayed"}, func() error {
+				heard.version = s.Version() // as the transport sees to
+				return c.Read(read.Request{Spans: []keys.Span{keys.Directory("relayed")}, From: keys.MinTime, To: keys.MaxTime}, func(*read.Query) bool {
+					s.failf("the story is stuck before a delete finds no feeder")
+					return false
+				}).Err()
+			})
+		})
+		s.awaitOpening()
+		late.arrive()
+		s.require(values{}, broughtBack)
 	})
 }

@@ -10,9 +10,13 @@ import (
 	"time"
 
 	"meterline/internal/base/flow"
+	"meterline/internal/wire/protocol"
 )
 
-var errReplyEnded = errors.New("the reply has already ended")
+var (
+	errReplyEnded = errors.New("the reply has already ended")
+	errStale      = errors.New("the session has gone stale")
+)
 
 // Reply is one call on the server, for one goroutine at a time. Its methods keep no part
 // once they return. Parts may be mapped from files: a memory fault fails this call alone.
@@ -39,7 +43,7 @@ type Reply struct {
 	cancelled atomic.Bool
 	// arrived is put off by any time that the call has waited for its client to read.
 	arrived, deadline time.Duration
-	ended             bool
+	begun, ended      bool
 	broken            error
 }
 
@@ -67,6 +71,13 @@ func (r *Reply) Queue(last bool, parts ...[]byte) error {
 	if r.ended || r.broken != nil {
 		return cmp.Or(r.broken, errReplyEnded)
 	}
+	// A keeper that was behind may hear of a new version through this very read check. Its caller must hear too, before it acts on the answer.
+	if !r.begun && (r.Method == protocol.MethodScan || r.Method == protocol.MethodLookUp) && r.session.out.wire.stale() {
+		_ = r.add(kindStale) // it fails only if the caller has gone
+		r.broken = errStale
+		return r.broken
+	}
+	r.begun = true
 	k := kindData
 	if last {
 		k = kindLast

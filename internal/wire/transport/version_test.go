@@ -1,9 +1,11 @@
 package transport
 
 import (
+	"context"
 	"testing"
 
 	"meterline/internal/base/format"
+	"meterline/internal/wire/protocol"
 )
 
 const nextVersion = format.Latest + 1
@@ -72,6 +74,23 @@ func TestACallerKnowsOfANewVersionByItsNextAnswer(t *testing.T) {
 		member.RaiseVersion(nextVersion)
 		if mustEcho(t, pool, addr, write); pool.Version() != nextVersion {
 			t.Errorf("%s is at version %d", name, pool.Version())
+		}
+	}
+}
+
+// A keeper that has missed the finish takes the scan on the old session, and catches up for its read check.
+func TestACallerKnowsOfAVersionThatTheNodeLearnsDuringItsScan(t *testing.T) {
+	for _, method := range []uint8{protocol.MethodScan, protocol.MethodLookUp} {
+		member := speaking(NewMember(func(error) {}), format.Latest, nextVersion)
+		member.Set("ours", lineOf(1))
+		catchUp := func(_ context.Context, _ uint8, request []byte, reply *Reply) error {
+			member.RaiseVersion(nextVersion)
+			return reply.Finish(request)
+		}
+		addr := startNode(t, ServerConfig{Calls: catchUp, Security: Security{Member: member}}).addr
+		pool := newPool(t, Security{Member: speaking(NewMember(nil), format.Latest, nextVersion)})
+		if mustEcho(t, pool, addr, method); pool.Version() != nextVersion {
+			t.Errorf("after a call of method %d, the caller is at version %d", method, pool.Version())
 		}
 	}
 }
