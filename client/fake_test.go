@@ -30,6 +30,10 @@ type fake struct {
 	handler atomic.Pointer[handler]
 	// busy is how many of the next scans find no room.
 	busy atomic.Int64
+	// door, if set, returns when to try a scan again, or zero to let it in.
+	door atomic.Pointer[func() time.Duration]
+	// buffersReplies is for pipes, and is set before any client calls.
+	buffersReplies bool
 
 	newClient func(client.Config) (*client.Client, error)
 }
@@ -112,6 +116,8 @@ func newFakeOn(t testing.TB, listeners []net.Listener, security transport.Securi
 func (f *fake) Admit(method uint8, _ flow.Class, _ time.Duration) (take bool, retryAfter time.Duration) {
 	if method == protocol.MethodScan && f.busy.Load() > 0 && f.busy.Add(-1) >= 0 {
 		retryAfter = time.Minute
+	} else if door := f.door.Load(); door != nil && method == protocol.MethodScan {
+		retryAfter = (*door)()
 	}
 	return false, retryAfter
 }

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"io"
 	"net"
 	"slices"
 	"syscall"
@@ -47,6 +48,33 @@ func (l *pipeListener) dial() (net.Conn, error) {
 	}
 }
 
+// readAhead gives a pipe a receive buffer, as a socket has. Without one, a node that refuses a call and a client that sends its next wait for each other.
+func readAhead(conn net.Conn) net.Conn {
+	near, far := net.Pipe()
+	chunks := make(chan []byte, 1024)
+	go func() {
+		defer close(chunks)
+		for chunk := make([]byte, 4096); ; {
+			n, err := conn.Read(chunk)
+			if err != nil {
+				return
+			}
+			chunks <- slices.Clone(chunk[:n])
+		}
+	}()
+	go func() {
+		defer far.Close()
+		for chunk := range chunks {
+			_, _ = far.Write(chunk) // it fails only once the client has hung up
+		}
+	}()
+	go func() {
+		defer conn.Close()
+		_, _ = io.Copy(conn, far)
+	}()
+	return near
+}
+
 var testsBegan = time.Now()
 
 // onVirtualTime is for every test that has a fake. The model answers under one lock, and the client repeats
@@ -78,7 +106,11 @@ func newFake(t *testing.T, nodes int, security transport.Security) *fake {
 				if node < 0 {
 					return nil, syscall.ECONNREFUSED
 				}
-				return listeners[node].(*pipeListener).dial()
+				conn, err := listeners[node].(*pipeListener).dial()
+				if err == nil && f.buffersReplies {
+					conn = readAhead(conn)
+				}
+				return conn, err
 			},
 		})
 	}

@@ -21,7 +21,7 @@ type Client struct {
 }
 
 // New returns a client that lasts until the cluster is closed.
-func New(cluster *remote.Cluster) *Client { return &Client{remote: cluster} }
+func New(cluster *remote.Cluster) *Client { return &Client{remote: cluster.ForChanges()} }
 
 // settled is setting.Settle for an admin. Others may not shut out a change, and get the value that is in force.
 func settled(ctx context.Context, log setting.Log) (setting.State, error) {

@@ -189,6 +189,9 @@ func (r *Reader) Query(net route.Network, request Request) *Query {
 	if q.Sink = q; request.Vast || request.Nested {
 		q.BypassGate()
 	}
+	if !q.Background {
+		q.LineUpWithChanges()
+	}
 	if request.Inquiry == nil {
 		q.Pins = request.Pins
 	}

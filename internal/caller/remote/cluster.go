@@ -25,6 +25,15 @@ var ErrClosed = errors.New("the client is closed")
 
 // Cluster is safe for concurrent use.
 type Cluster struct {
+	*shared
+	forChanges bool
+}
+
+// ForChanges returns the same cluster, for the reads that a write or an admin's act depends on. Those wait behind no query.
+func (c *Cluster) ForChanges() *Cluster { return &Cluster{shared: c.shared, forChanges: true} }
+
+// shared is what a Cluster has in common with its ForChanges.
+type shared struct {
 	router *caller.Caller
 	Pool   *transport.Pool
 	// Timeout bounds a write, or a question, whose context has no deadline.
@@ -49,11 +58,11 @@ type Cluster struct {
 func New(routing route.Config, pool *transport.Pool, timeout time.Duration) *Cluster {
 	var seed [32]byte
 	cryptorand.Read(seed[:])
-	c := &Cluster{
+	c := &Cluster{shared: &shared{
 		Pool:    pool,
 		Timeout: min(timeout, route.Forever),
 		epoch:   time.Now().Add(-time.Second), // a time of zero means none
-	}
+	}}
 	routing.Rand, routing.IndexLife, routing.TimeOfDay = rand.New(rand.NewChaCha8(seed)), indexLife, c.TimeOfDay
 	routing.Cluster = pool
 	c.router = caller.New(routing)

@@ -97,6 +97,9 @@ func (d *Driver) Pass() flow.Pass { return admission.PassOf(d.ctx) }
 // InTheWay implements route.Passing.
 func (d *Driver) InTheWay() bool { return d.account != nil && d.account.InTheWay() }
 
+// ForChange implements route.Changing.
+func (d *Driver) ForChange() bool { return d.client.forChanges }
+
 // Wake implements route.Network.
 func (d *Driver) Wake() {
 	select {

@@ -12,7 +12,7 @@ import (
 
 func TestAPauseDoesNotSetThePresentBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &Cluster{epoch: time.Now()}
+		c := &Cluster{shared: &shared{epoch: time.Now()}}
 		for _, pause := range []time.Duration{0, QuickAnswer, 3 * time.Second, time.Hour} {
 			_, epoch, err := c.readClock(func() (protocol.HelloReply, error) {
 				defer time.Sleep(pause)

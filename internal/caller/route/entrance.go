@@ -19,6 +19,21 @@ type Passing interface {
 	InTheWay() bool
 }
 
+// Changing is a Network whose reads may be for a change: a write, or an admin's act.
+type Changing interface {
+	ForChange() bool
+}
+
+// changes is the flow.Lane.Sender of such reads. They and the queries get equal numbers of places, so a flood of either leaves the other half.
+const changes = "changes"
+
+// LineUpWithChanges takes a read out of the lines of queries, at the gate and for each node, if it is for a change.
+func (e *Env) LineUpWithChanges() {
+	if net, ok := e.Net.(Changing); ok && net.ForChange() {
+		e.entrance.sender, e.Owed = changes, true
+	}
+}
+
 // entrance is an operation's part in that. Router.mu guards it.
 type entrance struct {
 	// One of gate, outer and whole is set while the operation holds a place, or waits for one.
@@ -26,6 +41,8 @@ type entrance struct {
 	outer  flow.Pass
 	whole  *Whole
 	ticket flow.Ticket
+	// sender is that of all its tickets.
+	sender string
 	// passedOver means that one of its calls was, and that the gate has been told.
 	passedOver bool
 	// renewed means that it has met a sign of load.
@@ -71,7 +88,7 @@ func (e *Env) Admit(gate *flow.Window, deadline time.Duration, lane func() uint6
 		return true, false
 	}
 	if in.gate == nil {
-		in.gate, in.ticket = gate, flow.Ticket{Lane: flow.Lane{Part: part}, Deadline: deadline, Wake: e.Net.Wake}
+		in.gate, in.ticket = gate, flow.Ticket{Lane: flow.Lane{Sender: in.sender, Part: part}, Deadline: deadline, Wake: e.Net.Wake}
 		if meansSilence == nil || !meansSilence() {
 			gate.NarrowIfSilent(e.Now)
 		}

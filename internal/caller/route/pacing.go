@@ -57,7 +57,7 @@ func (e *Env) enter(call *Call) bool {
 	defer r.unlock(e.Now)
 	call.node, call.ofWrite = r.health.node(call.Addr), e.isWrite()
 	call.ticket = flow.Ticket{
-		Lane: flow.Lane{Part: uint64(call.ForRange)}, Stage: e.stage(call), Began: e.began(), Deadline: cmp.Or(e.Deadline, e.Now+r.patience),
+		Lane: flow.Lane{Sender: e.entrance.sender, Part: uint64(call.ForRange)}, Stage: e.stage(call), Began: e.began(), Deadline: cmp.Or(e.Deadline, e.Now+r.patience),
 		Wake: func() { r.granted = append(r.granted, call) },
 	}
 	if e.entrance.unheard++; call.Method == protocol.MethodScan {
