@@ -124,6 +124,37 @@ func TestADeleteIsRefusedWhileShiftedOrScaledReadingsWouldLoseTheirExchange(t *t
 	}
 }
 
+// The readings have gone from feeder 7 to 8 and 9, and are then shifted under 14. Only the delete that would take the exchange is refused.
+func TestADeleteIsRefusedWhileShiftedReadingsWouldLoseAnInheritedExchange(t *testing.T) {
+	c := startCluster(t, setup{})
+	const declare = "declare exchange --meter 2 --channel e.kwh --time 2026-01-01T12:30:00Z --feeder "
+	for _, answer := range []struct {
+		words, left string
+		increase    float64
+	}{
+		{"14 --final 14012.5 --initial 14020.5", "14,2,e.kwh,2026-01-01T12:30:00Z,14012.5,14020.5\n", 24},
+		{"7 --withdraw", "", 32},
+	} {
+		c.fileExchanged("7")
+		check(t, c.say(declare+"7 --final 5012.5 --initial 5020.5").is(0))
+		c.fileExchanged("8")
+		c.fileExchanged("9")
+		check(t, c.say("delete --feeder 7 --yes").is(0))
+		check(t, c.nodes[0].post(hourlyLines("2", func(h int64) int64 { return 14000 + h + h/13*8 })).is(http.StatusNoContent))
+		check(t, c.say("delete --feeder 8 --yes").is(0))
+
+		err := c.db.Delete(t.Context(), client.Query{Feeders: []client.FeederSpan{client.Feeder("9")}})
+		check(t, expect(errors.Is(err, client.ErrInvalid) && strings.Contains(err.Error(), `withdraw it for feeder "7"`), "the delete ends with %v", err))
+		c.wantExchanges(exchangeFor("7"))
+
+		check(t, c.say(declare+answer.words).is(0))
+		check(t, c.say("delete --feeder 9 --yes").is(0))
+		c.wantExchanges(answer.left)
+		c.wantIncrease(answer.increase, 0)
+		check(t, c.say("delete --meter 2 --yes").is(0))
+	}
+}
+
 func TestAnExchangeOutlastsTheRefilingOfTheReadingsBeforeIt(t *testing.T) {
 	c := startRefiled(t, "unique", "14")
 	earlier := strings.SplitAfter(hourlyLines("2", func(h int64) int64 { return 5000 + h }), "\n")[:13]

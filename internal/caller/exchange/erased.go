@@ -30,6 +30,7 @@ func (d Delete) Recall() (Erased, error) {
 			return err
 		}
 		var fits []Fit
+		var owners []*Meter
 		var places []Place
 		for _, m := range meters {
 			taken := slices.DeleteFunc(slices.Clone(m.Feeders), func(feeder string) bool { return !d.takes(feeder) })
@@ -40,11 +41,11 @@ func (d Delete) Recall() (Erased, error) {
 					continue
 				case d.takes(r.Feeder):
 					feeders = []string{r.Feeder}
-				case r.Spared || r.Prints == 0:
+				case !r.Spared && r.Prints == 0:
 					continue
 				}
 				for _, feeder := range feeders {
-					fits, places = append(fits, Fit{Record: r, On: feeder}), append(places, Place{r.Event, feeder})
+					fits, owners, places = append(fits, Fit{Record: r, On: feeder}), append(owners, m), append(places, Place{r.Event, feeder})
 				}
 			}
 		}
@@ -52,14 +53,20 @@ func (d Delete) Recall() (Erased, error) {
 		if err != nil {
 			return err
 		}
+		originals := map[Place][]Sides{}
 		for i, f := range fits {
-			if sides := around[places[i]]; f.On == f.Feeder {
+			sides := around[places[i]]
+			if f.On == f.Feeder {
 				e.home[f.place()] = sides
 			} else if f.Prints.match(sides) {
 				e.printed[f.place()] = true
 			}
+			mayFall := d.mayFall(f.Channel)
+			if sides.isImageOf(sides) && !sides.breaks(mayFall) && (f.On == f.Feeder || owners[i].closeness(f, sides, d.IDs, mayFall) >= explaining) {
+				originals[f.place()] = append(originals[f.place()], sides)
+			}
 		}
-		return d.findImages(meters, &e)
+		return d.findImages(meters, originals, &e)
 	})
 	return e, err
 }

@@ -58,16 +58,16 @@ func (s Sides) inOrder(pass func(run.Reading) bool) []run.Reading {
 	return slices.DeleteFunc(append(before, s.After...), func(r run.Reading) bool { return !pass(r) })
 }
 
-// findImages notes the deleted feeders' records that would go, though a feeder that is left has the image of their readings.
-// It reads nothing for an exchange whose step falls or leaps, as nearly all do.
-func (d Delete) findImages(meters []*Meter, e *Erased) error {
+// findImages notes the records that would go, though a feeder that is left has the image of their originals.
+// Those are their registers' uneven readings on the deleted feeders. An exchange whose step falls or leaps, as nearly all do, has none and costs no read.
+func (d Delete) findImages(meters []*Meter, originals map[Place][]Sides, e *Erased) error {
 	var fits []Fit
 	var owners []*Meter
 	var places []Place
 	for _, m := range meters {
 		for _, feeder := range slices.DeleteFunc(slices.Clone(m.Feeders), d.takes) {
 			for _, r := range m.Foreign(feeder, d.IDs) {
-				if home := e.home[r.place()]; home.isImageOf(home) && !home.breaks(d.mayFall(r.Channel)) {
+				if len(originals[r.place()]) > 0 {
 					fits, owners, places = append(fits, Fit{Record: r, On: feeder}), append(owners, m), append(places, Place{r.Event, feeder})
 				}
 			}
@@ -78,14 +78,35 @@ func (d Delete) findImages(meters []*Meter, e *Erased) error {
 		return err
 	}
 	d.Erased = *e
+	var inherited []Fit
+	var holders []*Meter
 	for i, f := range fits {
 		m, there, mayFall := owners[i], around[places[i]], d.mayFall(f.Channel)
 		f.Verdict = verdict(m.closeness(f, there, d.IDs, mayFall), there, Sides{}, mayFall) // as it will be once its own readings have gone
-		if there.isImageOf(e.home[f.place()]) && !d.mayBeHeir(m, f, there) && !m.hasOwnInStep(f, there, d.IDs) {
+		switch {
+		case !slices.ContainsFunc(originals[f.place()], there.isImageOf) || d.mayBeHeir(m, f, there) || m.hasOwnInStep(f, there, d.IDs):
+		case d.takes(f.Feeder):
 			e.images = append(e.images, f)
+		case d.selects(f.Record):
+			inherited, holders = append(inherited, f), append(holders, m)
 		}
 	}
-	return nil
+	inherited, err = d.unneeded(inherited, slices.Compact(holders))
+	e.images = append(e.images, inherited...)
+	return err
+}
+
+// unneeded returns those of other feeders' records that no feeder which is left would keep. Their verdicts do not rest on the deleted readings.
+func (d Delete) unneeded(fits []Fit, meters []*Meter) ([]Fit, error) {
+	heirs, err := d.heirs(meters)
+	if err != nil {
+		return nil, err
+	}
+	needed, err := d.neededBy(slices.DeleteFunc(heirs, func(f Fit) bool { return d.takes(f.On) }))
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(fits, func(f Fit) bool { return needed[f.place()] }), nil
 }
 
 // Objection is nil unless the delete would take an exchange that refiled readings seem to need.
