@@ -44,6 +44,45 @@ func TestADeleteReachesSoundRangesWhileTheFirstIsDown(t *testing.T) {
 	}
 }
 
+// Feeder 7 has feeder 5's readings with an offset. Once those have gone, nothing shows that it needs their exchange.
+func TestADeleteRemovesNothingUntilItHasComparedItsExchangesReadings(t *testing.T) {
+	shifted := keys.Feeders("7", "7")
+	for name, trial := range map[string]struct {
+		down  keys.Span
+		delay time.Duration
+		want  error
+	}{
+		"slow":                     {delay: 400 * time.Millisecond, want: client.ErrInvalid},
+		"the other feeder is down": {down: shifted, want: client.ErrRefused},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onVirtualTime(t, func(t *testing.T) {
+				f := newFake(t, 5, plain)
+				c := f.client(t, client.Config{Timeout: 3 * time.Second, Patience: 3 * time.Second})
+				f.Split(shifted.Start)
+				for h := range 25 {
+					f.put("5", "1", "kwh", 60*h, float64(5000+h+h/13*8))
+					f.put("7", "1", "kwh", 60*h, float64(14000+h+h/13*8))
+				}
+				f.loadExchange(client.Exchange{Feeder: "5", Meter: "1", Channel: "kwh", Time: minute(750), Final: 5012.5, Initial: 5020.5})
+				erased := f.erasesWithout(trial.down)
+				prompt := *f.handler.Load()
+				f.handle(func(c call) ([][]byte, error) {
+					if c.method == protocol.MethodScan && keys.Feeders("5", "7").Contains(routetest.Decode[protocol.ScanRequest](c.request).Selection.Span.Start) {
+						time.Sleep(trial.delay)
+					}
+					return prompt(c)
+				})
+				err := c.Delete(t.Context(), client.Query{Feeders: []client.FeederSpan{client.Feeder("5")}})
+				if len(erased()) > 0 {
+					t.Errorf("it took %v, and said: %v", erased(), err)
+				}
+				wantError(t, err, trial.want)
+			})
+		})
+	}
+}
+
 // erasesWithout stops the ranges of some keys. It returns a function for the keys of the deletes that the others have taken.
 func (f *fake) erasesWithout(down keys.Span) func() keys.Spans {
 	var mu sync.Mutex

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"meterline/internal/base/flow"
 	"meterline/internal/caller/attributes"
@@ -73,15 +74,25 @@ func (c *Client) exchangesOfDelete(ctx context.Context, q *plan.Select) (exchang
 	return d, err
 }
 
-// recallExchanges returns what it can learn in time, so that their range holds up no delete of readings. It fails only if that rules the delete out.
-func (c *Client) recallExchanges(ctx context.Context, q *plan.Select) (erased exchange.Erased, refusal error) {
+// recallExchanges comes before the delete of the readings, and its error rules that out.
+// It gives up only if it can read no exchange in time, so that the first range holds up no delete of other ranges' readings.
+func (c *Client) recallExchanges(ctx context.Context, q *plan.Select) (erased exchange.Erased, err error) {
 	if len(q.Feeders) == 0 {
 		return erased, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.remote.TimeForFacts(ctx)/4)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if d, err := c.exchangesOfDelete(ctx, q); err == nil {
-		erased, _ = d.Recall()
+	giveUp, found := time.AfterFunc(c.remote.TimeForFacts(ctx)/4, cancel), false
+	defer giveUp.Stop()
+	d, err := c.exchangesOfDelete(ctx, q)
+	if err == nil {
+		erased, err = d.Recall(func() {
+			found = true
+			giveUp.Stop()
+		})
+	}
+	if err != nil && found {
+		return erased, NothingDeleted(fmt.Errorf("looking at the meters' exchanges: %w", err))
 	}
 	if err := erased.Objection(); err != nil {
 		return erased, unfinished{route.ErrInvalid, "nothing was deleted", err}

@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -18,13 +19,15 @@ type Erased struct {
 	images []Fit
 }
 
-// Recall comes before the readings are deleted.
-func (d Delete) Recall() (Erased, error) {
+// Recall comes before the readings are deleted. It calls found whenever it has read some records.
+// If it fails after that, the readings must stay, since a repeat could not look at them.
+func (d Delete) Recall(found func()) (Erased, error) {
 	e := Erased{home: map[Place]Sides{}, printed: map[Place]bool{}}
 	if len(d.Feeders) == 0 || d.IDs == declared.IDsUnique {
 		return e, nil
 	}
 	err := d.Each(d.Selection, func(some []Record) error {
+		found()
 		meters, err := d.concerned(some)
 		if err != nil {
 			return err
@@ -68,7 +71,7 @@ func (d Delete) Recall() (Erased, error) {
 		}
 		return d.findImages(meters, originals, &e)
 	})
-	return e, err
+	return e, cmp.Or(err, d.requireReached())
 }
 
 // showNamesake reports whether a step on another feeder lay further from the record's own readings than a correction would put it.

@@ -63,8 +63,12 @@ func (j *joiners) beginErase(c *client, calls int, of exchanges.Selection, feede
 	}
 	return j.beginAct(c, calls, func(c settle.Cluster) error {
 		d.Store = &exchanges.Store{Cluster: c, Moved: true}
-		d.Erased, _ = d.Recall()
-		if err := d.Erased.Objection(); err != nil {
+		found := false
+		erased, err := d.Recall(func() { found = true })
+		if d.Erased = erased; err != nil && found {
+			return err
+		}
+		if err := erased.Objection(); err != nil {
 			return err
 		}
 		if err := settle.Tell(c, request); err != nil {

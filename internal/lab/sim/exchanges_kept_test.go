@@ -247,6 +247,37 @@ func TestKnownBugAShiftedRefilingWithNoBreakLosesItsExchange(t *testing.T) {
 	}))
 }
 
+// refileAfter shifts an uneven register to feeder 30, and lets some of its readings go from feeder 20 before the delete that takes the exchange.
+func (w *world) refileAfter(earlier func(swapped)) error {
+	s := swapped{w.newJoiners(declared.IDsUndeclared), w.newClient(), keys.Series{}}
+	s.name = s.point("", 1, 0).Series
+	s.send("20", daily{-2: 100, -1: 101, 1: 110, 2: 111})
+	s.declareFrom("20", 101.5, 109.5)
+	s.send("30", daily{-2: 9100, -1: 9101, 1: 9110, 2: 9111})
+	earlier(s)
+	s.delete("20")
+	if a := (&analyst{w: w, client: w.newClient()}); len(a.listExchanges(s.name.Meter)) == 0 {
+		return errors.New("the exchange has gone")
+	}
+	return nil
+}
+
+// The first delete does not reach the exchange, and the second has only one side to compare.
+func TestKnownBugAShiftedRefilingThatIsDeletedInPartsLosesItsExchange(t *testing.T) {
+	t.Parallel()
+	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
+		return w.refileAfter(func(s swapped) { s.deleteOf("20", swapTime+int64(time.Hour), keys.MaxTime) })
+	}))
+}
+
+// The first try takes the readings alone, as it does while the range of the exchanges is down.
+func TestKnownBugTheRepeatOfADeleteTakesAShiftedRefilingsExchange(t *testing.T) {
+	t.Parallel()
+	knownbug.Shows(t, symptomOf(t, calm, func(w *world) error {
+		return w.refileAfter(func(s swapped) { s.mustErase(keys.Meter("20", s.name.Meter), keys.MaxTime) })
+	}))
+}
+
 // The two deletes run at once, and the first is held up at each of its calls. The readings have been corrected, so no prints match.
 func TestTwoDeletesAtOnceLeaveNoExchangeOfAnErasedMeter(t *testing.T) {
 	tellRefiling(t, undeclaredIDs, func(j *joiners, _ refiling) {
