@@ -10,16 +10,15 @@ import (
 	"meterline/internal/lab/knownbug"
 )
 
-func TestAnUnconfirmedRestoreLetsLiveReadingsIn(t *testing.T) {
-	_, dest := smallBackup(t)
-	c, source := newCluster(t, setup{}).found(), client.Storage{Path: dest}
+func TestNoReadingIsSavedByOldRulesBetweenARestoresRequests(t *testing.T) {
+	source := client.Storage{Path: backupWithAnIgnoredTag(t)}
+	c := newCluster(t, setup{}).found()
 	claim, err := c.db.ClaimRestore(t.Context(), source, client.RestoreOptions{}, time.Hour)
 	check(t, err)
-	eventually(t, "a live reading", func() error { return c.nodes[0].post(kw("4", "40", 101, 8)).is(http.StatusNoContent) })
-	check(t, c.nodes[0].post(kw("2", "20", 100, 7)).is(http.StatusServiceUnavailable, "restore"))
+	check(t, c.postLiveReading().is(http.StatusServiceUnavailable))
 	_, err = c.db.RestoreClaimed(t.Context(), source, client.RestoreOptions{}, claim)
 	check(t, err)
-	check(t, c.say("query --all --format csv").is(0, "2,20,power.kw,", "4,40,power.kw,"))
+	c.wantLiveReading()
 }
 
 func TestOnlyARestoreThatMayWriteEndsCursors(t *testing.T) {

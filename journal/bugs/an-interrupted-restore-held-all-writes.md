@@ -8,8 +8,8 @@
 
 **Fix.** An interrupt waits for that step, for up to 25 s, as one does for the removal of a backup's lock. The first try changed only the client, and the test still failed: the command had no handler for signals.
 
-A model that tested that fix found three more ways out: SIGHUP, SIGPIPE from the new notice when the output went to `tee`, and SIGTERM to a gateway that ran the restore.
-The command now takes the first as an interrupt and ignores the second, and a client that closes waits for the step.
+A model that tested that fix found two more ways out: SIGHUP, and SIGPIPE from the new notice when the output went to `tee`. The command now takes the first as an interrupt, and ignores the second.
+A third, SIGTERM to a gateway, was its script's mistake: a gateway already waits for the request. I had added a wait for it, and took that out again.
 
 **What is left.** After SIGKILL or a second interrupt, or if the command loses the cluster just then, the hold stays. The 503 names the restore, and repeating it or giving it up ends that.
 

@@ -45,7 +45,9 @@ func (r *restore) holds(extents []backup.Extent) (holds []restoring.Hold) {
 			holds = append(holds, restoring.Hold{Span: withNoFeeder(keys.Span(e.Meters)), From: e.From, To: e.To, Guard: true})
 		}
 	}
-	holds = append(holds, r.holdsForRules()...)
+	if r.owes.any() {
+		holds = append(holds, allWrites)
+	}
 	return slices.Concat(holds, r.hidingPlaces(wanted), r.corrections(wanted), r.signs(wanted), r.exchangeGuards(), r.expiring)
 }
 

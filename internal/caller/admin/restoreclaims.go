@@ -11,12 +11,9 @@ import (
 // partingTime bounds what a client that closes spends on withdrawing its claims.
 const partingTime = 3 * time.Second
 
-// claims are the marks that nobody but their client will end.
+// claims are the tentative runs that have yet to lapse. Only their client ends their marks.
 type claims struct {
-	// pausing is held for reading by each restore that holds all writes.
-	pausing sync.RWMutex
-	mu      sync.Mutex
-	// standing are the tentative runs that have yet to lapse.
+	mu       sync.Mutex
 	standing map[*restore]*time.Timer
 }
 
@@ -46,10 +43,8 @@ func (c *Client) ClaimRestore(ctx context.Context, source Storage, options Resto
 	return claim, explainBackup(err)
 }
 
-// EndClaims is for a client that is about to close. It waits until no restore holds all writes, and withdraws the tentative runs.
-func EndClaims(c *Client) {
-	c.claims.pausing.Lock()
-	defer c.claims.pausing.Unlock()
+// WithdrawClaims is for a client that is about to close.
+func WithdrawClaims(c *Client) {
 	ctx, cancel := context.WithTimeout(c.remote.Closed, partingTime)
 	defer cancel()
 	c.claims.mu.Lock()

@@ -32,18 +32,6 @@ type owedRules struct {
 
 func (o owedRules) any() bool { return o != owedRules{} }
 
-// holdsForRules returns no more than a place in every range if the run only claims, since it gives no rules. The run that follows it needs that place.
-func (r *restore) holdsForRules() []restoring.Hold {
-	hold := allWrites
-	switch {
-	case !r.owes.any():
-		return nil
-	case r.order.Tentative && !r.owes.pause:
-		hold.To = hold.From
-	}
-	return []restoring.Hold{hold}
-}
-
 // planRules takes the marks of the restore's earlier runs.
 func (r *restore) planRules(ctx context.Context, begun restoring.Marks) (err error) {
 	if r.ids, r.owes.ids, err = r.idsAfterwards(ctx, setting.Get); err != nil || !r.takesSettings() {
@@ -92,8 +80,6 @@ func (r *restore) claim(ctx context.Context) (restoring.Marks, error) {
 		lasting, cancel := backup.Outlast(ctx, rulesGrace)
 		defer cancel()
 		ctx = lasting
-		r.client.claims.pausing.RLock()
-		defer r.client.claims.pausing.RUnlock()
 	}
 	marks, err := r.step(ctx, restoring.Claim)
 	if err == nil {
