@@ -12,7 +12,7 @@
 **The note** is a half, added to the whole number that holds scope and prints. That fits a float's 53 bits, and version 6 drops it on reading, so no version is needed. The delete judges again after it, or two deletes at once could each leave the record to the other.
 
 **The first look is not stored.** An earlier attempt stopped at the need to store it, for a delete that fails halfway. But a repeat that lacks it only leaves a record, which is listed and can be withdrawn.
-For the same reason it is given up after a quarter of the wait for declarations, so the exchanges' range holds up no delete of readings for long.
+For the same reason it is given up if it has [read no exchange](#ways-past-the-refusal) after a quarter of the wait for declarations, so the exchanges' range holds up no delete of readings for long.
 
 **Why the last rule is no bound on use.** [Such bounds failed](../exchanges-by-meter.md#decisions). To mislead this one, both printed readings must have been corrected or superseded, the step must have a hundredfold burst,
 and the new meter must end that burst just above where the old one began it.
@@ -62,6 +62,29 @@ The draft's advice to withdraw the exchange on the other feeder could not be fol
 
 **Runs.** The finder's script with steady namesakes passes, as does its control. Its script of a scaled refiling to two feeders now meets the refusal, and so cannot tell. A copy that follows the advice gets a measured 48, also in the control. Sixty seeds of the simulated operator met no refusal.
 
+## Ways past the refusal
+
+A model testing the refusal got past it in four ways. Each time the exchange went, and the refiled day was 32 kWh for 24, unmarked.
+
+| way | cause | outcome |
+|---|---|---|
+| The meter had been refiled once before, unchanged. | Only the readings on the record's own feeder were compared, and those had gone. | **Fixed.** Any deleted feeder's readings are compared if they have its prints, or it explains their step. Such a record is a reason to refuse only if no feeder that is left would keep it. |
+| The look was slow, as with many exchanges, or another feeder was down. | It was given up after a quarter of the wait, and its errors were dropped. | **Fixed.** Once it has read an exchange it runs to its end, and if it fails nothing is deleted. |
+| The exchanges' range was down. | The delete took the readings unchecked, and its repeat took the exchange. | **Open.** |
+| A delete of other times had taken the readings on one side. | The second delete has only two steps to compare, and the very readings of a steady namesake. | **Open.** |
+
+Both open ones have a patch in [experiments](../../experiments/shifted-refilings).
+
+| attempt | why it was not taken |
+|---|---|
+| Never give the look up | Then no delete by feeder begins while the first range is down. All three cases of the fault test `TestADeleteReachesSoundRangesWhileTheFirstIsDown` fail, and no replacement could be as strict. |
+| Look at the exchanges of all times, and refuse the first delete | It does refuse the finder's case. But every delete of a few hours would then read the whole fleet's exchanges, and need the ranges around them. It would also refuse deletes that take no exchange, and there was no time to see how often. |
+
+**Costs.** A delete by feeder that meets an exchange now removes nothing while a range with that register is down, where it removed what it could and failed. It also reads around the records that an earlier delete has spared. Neither was timed.
+
+**Runs.** The finder's script passes for the earlier refiling, as does its control, and still fails for the delete in parts. The script with steady namesakes passes.
+With 100,000 other exchanges the refusal came in 0.8 s, which is too soon to have met the old limit. The test on virtual time does meet it.
+
 ## What no rule can mend
 
 The bytes are those of the opposite case.
@@ -73,4 +96,5 @@ The bytes are those of the opposite case.
 **Tests.** `TestADeleteLeavesAnotherFeedersExchangeThatHasLostAllItsReadings`, `TestAnExchangeOutlastsARefilingThatShiftsItsValues` and `TestADeletedFeedersExchangeLeavesItsNamesakeMeasured` fail without the fixes.
 `TestTwoDeletesAtOnceLeaveNoExchangeOfAnErasedMeter`, `TestAnUnnotedExchangeGoesWithTheReadingsThatHaveItsPrints` and `TestReadingsThatAreRefiledWithSmallCorrectionsKeepTheirExchange` hold what must not change.
 `TestADeleteGivesNoExchangeToASteadyNamesake` fails with the first comparison of steps. `TestADeleteIsRefusedWhileShiftedOrScaledReadingsWouldLoseTheirExchange` and `TestFewNamesakesPassForAnImage` have the refusal.
-`TestKnownBugAShiftedRefilingWithNoBreakLosesItsExchange` and `TestKnownBugADeletedFeedersExchangeMarksANamesakesPlausibleStep` show the two that remain.
+`TestADeleteIsRefusedWhileShiftedReadingsWouldLoseAnInheritedExchange` and `TestADeleteRemovesNothingUntilItHasComparedItsExchangesReadings` fail without the two later fixes.
+The [known issues](../../docs/known-issues.md) name the tests of what remains.
