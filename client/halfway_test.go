@@ -75,3 +75,21 @@ func (f *fake) erasesWithout(down keys.Span) func() keys.Spans {
 		return erased.Disjoint()
 	}
 }
+
+// The deadline of a read comes before its patience has ended, and so before the range's own complaint.
+func TestADeleteSaysThatTheFirstRangeHasHeldItUp(t *testing.T) {
+	onVirtualTime(t, func(t *testing.T) {
+		const timeout = 30 * time.Second
+		f := newFake(t, 5, plain)
+		c := f.client(t, client.Config{Timeout: timeout - time.Millisecond, Patience: timeout})
+		f.Split(keys.EmptyFeeder.Start)
+		f.erasesWithout(keys.Span{End: keys.EmptyFeeder.Start})
+		began := time.Now()
+		err := c.Delete(t.Context(), client.Query{Feeders: []client.FeederSpan{{First: "6", Last: "6"}}})
+		wantError(t, err, client.ErrUnknown, context.DeadlineExceeded)
+		wantMention(t, err.Error(), "the first range")
+		if took := time.Since(began); took > timeout*5/2 {
+			t.Errorf("it took %v to say so", took)
+		}
+	})
+}

@@ -17,6 +17,7 @@ import (
 	"meterline/internal/caller/settle"
 	"meterline/internal/caller/write"
 	"meterline/internal/cluster/restoring"
+	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
 	"meterline/internal/wire/protocol"
@@ -62,14 +63,18 @@ func (c *Client) spareOldExchanges(ctx context.Context, request *protocol.EraseR
 }
 
 // exchangesOfDelete returns the part of a delete that is under its meters.
-func (c *Client) exchangesOfDelete(ctx context.Context, q *plan.Select) (exchange.Delete, error) {
-	d := exchange.Delete{Selection: exchange.Selection{Meters: q.Meters, Channels: q.Channels, From: q.From, To: q.To}}
-	store, err := c.exchanges(ctx)
-	if d.Store = store; err != nil || len(q.Feeders) == 0 {
-		return d, err
+func (c *Client) exchangesOfDelete(ctx context.Context, q *plan.Select) (d exchange.Delete, err error) {
+	d = exchange.Delete{Selection: exchange.Selection{Meters: q.Meters, Channels: q.Channels, From: q.From, To: q.To}}
+	var facts declared.Facts
+	// These come first, since the store would wait as long for their range, and then do without it.
+	if len(q.Feeders) > 0 {
+		if facts, err = c.markedDeclarations(ctx); err != nil {
+			return d, err
+		}
+		d.IDs, d.Feeders = facts.IDs, keys.Spans(query.Request(q).Spans).Disjoint()
 	}
-	facts, err := c.markedDeclarations(ctx)
-	store.Declared, d.IDs, d.Feeders = facts.Channels, facts.IDs, keys.Spans(query.Request(q).Spans).Disjoint()
+	d.Store, err = c.exchanges(ctx)
+	d.Store.Declared = facts.Channels
 	return d, err
 }
 

@@ -3,6 +3,7 @@ package remote
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"meterline/internal/caller/query"
@@ -100,6 +101,7 @@ func (l settingLog) readFrom(ctx context.Context, first int64) (entries []settin
 }
 
 func (c *Cluster) scanSettings(ctx context.Context, span keys.Span, first int64, spent *query.Explanation) settingsScan {
+	hadTime := ctx.Err() == nil
 	rows := query.Read(ctx, c, read.Request{Spans: []keys.Span{span}, From: first, To: keys.MaxTime, Partial: true, Nested: true})
 	defer rows.Close()
 	entries := map[string][]setting.Entry{}
@@ -113,6 +115,9 @@ func (c *Cluster) scanSettings(ctx context.Context, span keys.Span, first int64,
 		spent.Add(rows.Explain())
 	}
 	lossy, err := query.LossOnly(rows.Err())
+	if hadTime && errors.Is(err, context.DeadlineExceeded) {
+		err = fmt.Errorf("the first range, which has the settings, has not answered; see `meterline status`: %w", err)
+	}
 	return settingsScan{entries: entries, lossy: lossy, err: err}
 }
 
