@@ -20,6 +20,9 @@ The log is unchanged, so it holds at version 6 too, where the leader runs this r
 **What failed.** The first fix only kept a piece from taking a value from before the change. It mended seed 2028 and not 2468, and was replaced.
 Writes were then also made to wait while the change was being logged. No story needed that, since such a call is judged by the old rule as it arrives. It was taken out.
 
+**Runs.** With the fix, 600 seeds of `--ids` from 2000 pass, those two among them, and so do 100 each with `--gather` and with `--tickets`, asked for from 4000 and 4200.
+A run of 2,400 from 2000 without it had found the two, and was stopped before its end.
+
 **Tests.** `TestAnAbandonedWriteStaysOutOnceIDsArePerFeeder` and `TestALateWritePassesOnNoValueFromBeforeIDsWereUnique` failed with the two seeds' messages before.
 
 ## The refused reads of `--ids`

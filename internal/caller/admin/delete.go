@@ -74,7 +74,7 @@ func (c *Client) exchangesOfDelete(ctx context.Context, q *plan.Select) (d excha
 		d.IDs, d.Feeders = facts.IDs, keys.Spans(query.Request(q).Spans).Disjoint()
 	}
 	d.Store, err = c.exchanges(ctx)
-	d.Store.Declared = facts.Channels
+	d.Declared = facts.Channels
 	return d, err
 }
 
