@@ -21,6 +21,7 @@ Every machine in those, and every silent partner, must answer or be named. Other
 Only nodes of version 7 give these.
 
 **Cost.** One more round of all nodes in each attempt. A machine that is down, or an address in `--join` that is long dead, must be named too, and the command says so only after its 45 s.
+With no route, it at first [refused the very names that it asked for](a-retired-node-blocks-an-accepted-loss.md).
 
 **What is left.** The late machine may be in no `--join`, and have taken the seat of one of the five. The running nodes then have the same bytes as if the range had never moved. With no route to its keys, `status` can also say healthy beforehand.
 

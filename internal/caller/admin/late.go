@@ -45,13 +45,15 @@ func (c *Client) leadsTo(ctx context.Context, span keys.Span) (leads, error) {
 	return found, err
 }
 
-// withoutSilentSeeds leaves out the names that only excuse an address, unless too few would be left. By default a node's name is its address.
-func (l leads) withoutSilentSeeds(names []string) []string {
-	nodes := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return l.seeds[name] != "" })
-	if len(nodes) < cluster.Voters {
+// namedHolders returns the names that stand for the nodes of a range with no route.
+// Once five of them answer, the silent rest are taken to be gone for good, since mayBeLate asks for just such names.
+func (r roster) namedHolders(names []string) []string {
+	answered := r.answered()
+	running := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !answered[name] })
+	if len(running) < cluster.Voters {
 		return names
 	}
-	return nodes
+	return running
 }
 
 // mayBeLate describes, in order, the silent machines that could hold a lost range, and that the operator has not given up.

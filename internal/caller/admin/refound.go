@@ -39,18 +39,16 @@ func (c *Client) refoundLostRanges(ctx context.Context, names []string, ordered 
 				unfinished = cmp.Or[error](unfinished, remote.Unavailable(fmt.Sprintf("no node has a log of %s, or knows which nodes had", gap.Span)))
 				continue
 			}
-			lost = nil
-		}
-		leads, err := c.leadsTo(ctx, gap.Span)
-		if err != nil {
-			return err
-		} else if lost == nil {
-			lost = c.unknownRangeAt(ctx, gap, nodes, leads.withoutSilentSeeds(names))
+			lost = c.unknownRangeAt(ctx, gap, nodes, nodes.namedHolders(names))
 		}
 		if silent := nodes.silentIn(lost); len(silent) > 0 {
 			unfinished = remote.Unavailable(fmt.Sprintf("%s cannot be given up while %s may still hold it; start them with their data, "+
 				"or wipe their disks and start nodes of those names with empty folders, on any machines", nameOfLost(lost), strings.Join(silent, ", ")))
 			continue
+		}
+		leads, err := c.leadsTo(ctx, gap.Span)
+		if err != nil {
+			return err
 		}
 		if late := c.mayBeLate(ctx, leads, nodes, lost, names); len(late) > 0 {
 			unfinished = remote.Unavailable(fmt.Sprintf("%s cannot be given up, since it may have moved to a machine that is silent and was not named: %s; "+

@@ -132,6 +132,38 @@ func TestAnAddressThatIsGoneForGoodCanBeNamed(t *testing.T) {
 	}
 }
 
+// A record of a seat that was given up is kept for good, and so also leads to nodes that have since left the cluster.
+func TestANodeThatIsGoneForGoodCanBeNamed(t *testing.T) {
+	t.Parallel()
+	for _, routes := range []bool{false, true} {
+		tellOfALateKeeper(t, 1, wordOfKeeper{successor: true, routes: routes}, func(s *lateKeeper) {
+			s.late.lost, s.late.gone = true, true
+			if err := s.acceptLossByCommand(s.lost); !says(err, "was not named: "+s.late.self.Name+";") {
+				s.failf("the command ended with %v", err)
+			}
+			s.complain(s.acceptLossByCommand(append(s.lost, s.late.self.Name)))
+		})
+	}
+}
+
+func TestNamingASixthNodeDoesNotExcuseOneOfTheFive(t *testing.T) {
+	t.Parallel()
+	for _, routes := range []bool{false, true} {
+		tellOfALateKeeper(t, 1, wordOfKeeper{successor: true, routes: routes}, func(s *lateKeeper) {
+			s.late.lost, s.late.gone = true, true
+			names := append(s.lost, s.late.self.Name)
+			silent := s.machines[slices.IndexFunc(s.machines, func(m *machine) bool { return m.self.Name == s.lost[1] })]
+			silent.stop(true)
+			if err := s.acceptLossByCommand(names); !says(err, "may still hold it") || !says(err, silent.self.Name) {
+				s.failf("the command ended with %v", err)
+			}
+			s.startEmptied(silent)
+			s.runFor(4 * time.Second)
+			s.complain(s.acceptLossByCommand(names))
+		})
+	}
+}
+
 // The running nodes have the same bytes as if the range had never moved.
 func TestKnownBugAnAcceptedLossReplacesTheRangeOfALateKeeperThatNobodyKnows(t *testing.T) {
 	t.Parallel()
