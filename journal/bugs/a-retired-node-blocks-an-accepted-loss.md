@@ -22,3 +22,6 @@ But with no route, every name also stood for one of the range's own nodes, which
 
 **Tests.** `TestANodeThatIsGoneForGoodCanBeNamed` follows the first error's advice. `TestNamingASixthNodeDoesNotExcuseOneOfTheFive` has one of the five silent, and then starts it. Both fail without the fix.
 The second at first stopped a node that was not in the stale route. The command refused that too, but for its address in `--join`.
+
+**Runs.** The finder's script passed twice with no routes, each time by naming the node as told, twice with a fresh split, where the command did not ask for it, and once as its control.
+With routes from before the node left, the command said three times of three that it may still hold the range. Starting it with an empty folder then let the command pass within a second.
