@@ -52,7 +52,7 @@ const (
 	MethodRaiseEra                       // EraseRequest: WriteResult. Since version 7.
 	MethodCloseListing                   // EraseRequest: WriteResult. Since version 7.
 	MethodCopySetting                    // EraseRequest: WriteResult. Since version 7.
-	MethodSettings                       // nothing: SettingsReply. Sent at version 6 too, though 0.6.0 refuses it.
+	MethodSettings                       // nothing: SettingsReply. Since version 7. It is asked during the upgrade too, and 0.6.0 refuses it.
 )
 
 // Code says how a request ended. For a write, every code but OK and Unknown
