@@ -13,7 +13,7 @@ The second also met a restore that succeeded in under 30 s: its claim's timer th
 **A fix that was undone.** The first request took a hold of no times in every range, which the second widened. A model that tested this found that live readings between the two were then saved under a tag that the backup ignores, with no error.
 Refusing the second request if any had come would make the operator found the cluster again. Collectors outlast 30 s of 503, so the hold is the least harm. It only meets a new cluster, and the manual now states it.
 
-**What is left.** A gateway that is killed, or a `shutdown`, still leaves the claim, which `status` shows as an unfinished restore. Leaders could withdraw claims by their own timers, but each would do so alone, at its own time and anew after a failover. That is a new mechanism, and was not built.
+**What is left.** A gateway that is killed, or is cut off when its one try to withdraw comes, or a `shutdown`, still leaves the claim, which `status` shows as an unfinished restore. Leaders could withdraw claims by their own timers, but each would do so alone, at its own time and anew after a failover. That is a new mechanism, and was not built.
 
 A first request that comes while the same restore runs still takes its marks over, and so ends it. Ranges cannot tell that run from an interrupted one, which the request must be able to resume.
 It could quote the running one's number in place of taking over, but ranges may hold different numbers after an interrupted claim, and a consent has room for one.
