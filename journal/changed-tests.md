@@ -873,3 +873,19 @@ Another model has since narrowed it to the epochs before an order to found the f
 | Planted bugs follow their lines. | Each still takes out its rule. The nine that had moved were run, and were caught. |
 | The suite lowers the priority of tests that watch no clock, and overlaps its stages more. | No test is dropped. Tests of processes meet more load at their start. |
 | The rest follow renamed functions, share their set-up, or add cases. | As strict. |
+
+## The last changes of version 7
+
+A model that wrote none of these judged them, the first by planting six faults and the others by reading.
+
+| change | verdict |
+|---|---|
+| Two tests of slow keepers bar a peer by a congested answer of 0.2 s, as a prompt one no longer does. | As strict. The old and new tests caught the same four faults, and missed the same two. |
+| `featurecheck.py` lets a hold that runs out last 10 s, and not 25. | As strict, by the manual's rule for version 7. |
+| The simulator's excuse for disputed readings, and its health floor | Stricter. |
+| The simulator's delete fails on the new refusal. | As strict. |
+| Five adapted scripts: a transformer, a revoked token, the upgrade's table, a cut-off delete and a payer | As strict, or stricter. |
+| The script of live statements in a restore accepts a refusal. | **Weaker on service,** and stricter on missing rows. |
+| The script of an old debt meets a right refusal. | **Weaker:** it no longer reaches its race. `TestADebtFromBeforeUniqueIDsUndoesNoLaterWrite` does. |
+
+The test of presplitting the directory went with that change's revert. Nobody else judged one more: a test may now stop its own gateway, whose clean-up then skips it.

@@ -259,3 +259,18 @@ Leads that nobody followed:
 - Opening 40 totals before reading any takes 2.1 s on an idle cluster. Single increases took up to 63 s in an overload.
 - Two alarms in races of writers with changes of ids were put down to a read that is no snapshot, and to the known gap at version 6. Neither was repeated.
 - In loads by district on 240 servers, one node gathered 86 to 133 seats.
+
+**Two testers of the last fixes** found two regressions, which were mended or undone: [a retired node](bugs/a-retired-node-blocks-an-accepted-loss.md) blocked an accepted loss, and [an unconfirmed restore](bugs/an-unconfirmed-restore-did-harm.md) let readings in by old rules.
+They also found four ways past the check for shifted refilings, of which two are mended, and two ways for an interrupt to leave a restore's hold, which are.
+
+| they also ran | result |
+|---|---|
+| 1,819 scattered batches beside 169 changes of the retention and 23 faults | No acknowledged point was missing. It did not aim at the mended race. |
+| 35 rounds of killed, resumed and claimed restores, with 630 pulls | No cursor outlived a change. |
+| 12 shutdowns after healed cuts; nine finishes beside cut-off, paused or earlier nodes | All were right. |
+| About 50 late writes across changes of ids | None was wrong, but the harness did not show the bug before its fix either. |
+| `promisecheck` at b0a9ebbf, with ten faults; two rolls at 5b44fbd3 | Clean, in 49,600 and 14,300 calls. |
+
+The five commits that came last (4efd4502, 0f72fd6a, aaeb7396, 917d940a and a62958c0) were read by a tester, who saw no defect, but did not aim runs at them.
+
+**CI** failed at bc1f1d9f, since a reworded comment had lost the mark by which a test knows a call's version. That run was stopped after 17 minutes, before the main process tests had ended.
