@@ -274,3 +274,4 @@ They also found four ways past the check for shifted refilings, of which two are
 The five commits that came last (4efd4502, 0f72fd6a, aaeb7396, 917d940a and a62958c0) were read by a tester, who saw no defect, but did not aim runs at them.
 
 **CI** failed at bc1f1d9f, since a reworded comment had lost the mark by which a test knows a call's version. That run was stopped after 17 minutes, before the main process tests had ended.
+It failed at 5b44fbd3 in one test of 3,582, which took a variable named `net` for that package. The variable was renamed.

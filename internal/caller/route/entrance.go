@@ -29,7 +29,7 @@ const changes = "changes"
 
 // LineUpWithChanges takes a read out of the lines of queries, at the gate and for each node, if it is for a change.
 func (e *Env) LineUpWithChanges() {
-	if net, ok := e.Net.(Changing); ok && net.ForChange() {
+	if network, ok := e.Net.(Changing); ok && network.ForChange() {
 		e.entrance.sender, e.Owed = changes, true
 	}
 }
