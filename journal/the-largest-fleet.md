@@ -155,3 +155,12 @@ Letting more in is plainly worse, and no setting ends the collapse on 480.
 On 240 servers they halved the time-outs, but the backlog took 22 and 29 s to drain, against 25 and 24. The least window also holds after every later fault, where one stuck write would then keep all of a node's others waiting, and no machines ran that.
 
 **What stands in the way.** A repeat offers every span its points again, so a batch that had 99 spans of 100 saved has gained nothing. Only a node that remembered a batch's saved spans, or a sender that was told them, would change that. Neither was built.
+
+## On 485 again, commit 4cbca611
+
+**The questions, written before the run.** Presplitting the directory is taken out, [a full node refuses a large write in time](bugs/a-full-node-held-large-writes.md), and [a full keeper's queries go to its peers](bugs/one-congested-answer-barred-a-keeper.md).
+What those do at this size is only inferred. 240 servers show neither failure, so no smaller cluster can tell.
+
+1. Does the cold start still give up batches?
+2. Do the 14 loaders by district finish?
+3. If so, do the main job's queries for a meter's 90 days still fail? What share is on time through churn and in the burst, and is any answer wrong?
