@@ -164,3 +164,5 @@ What those do at this size is only inferred. 240 servers show neither failure, s
 1. Does the cold start still give up batches?
 2. Do the 14 loaders by district finish?
 3. If so, do the main job's queries for a meter's 90 days still fail? What share is on time through churn and in the burst, and is any answer wrong?
+
+Added when the loaders had given up three times: 4. What are the stuck servers doing, and does the load get through if it begins with a tenth of the writers? The third question needs a loaded store.
