@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"meterline/internal/base/flow"
 	"meterline/internal/caller/attributes"
@@ -17,6 +18,7 @@ import (
 	"meterline/internal/caller/settle"
 	"meterline/internal/caller/write"
 	"meterline/internal/cluster/restoring"
+	"meterline/internal/points/declared"
 	"meterline/internal/points/keys"
 	"meterline/internal/points/plan"
 	"meterline/internal/wire/protocol"
@@ -62,26 +64,40 @@ func (c *Client) spareOldExchanges(ctx context.Context, request *protocol.EraseR
 }
 
 // exchangesOfDelete returns the part of a delete that is under its meters.
-func (c *Client) exchangesOfDelete(ctx context.Context, q *plan.Select) (exchange.Delete, error) {
-	d := exchange.Delete{Selection: exchange.Selection{Meters: q.Meters, Channels: q.Channels, From: q.From, To: q.To}}
-	store, err := c.exchanges(ctx)
-	if d.Store = store; err != nil || len(q.Feeders) == 0 {
-		return d, err
+func (c *Client) exchangesOfDelete(ctx context.Context, q *plan.Select) (d exchange.Delete, err error) {
+	d = exchange.Delete{Selection: exchange.Selection{Meters: q.Meters, Channels: q.Channels, From: q.From, To: q.To}}
+	var facts declared.Facts
+	// These come first, since the store would wait as long for their range, and then do without it.
+	if len(q.Feeders) > 0 {
+		if facts, err = c.markedDeclarations(ctx); err != nil {
+			return d, err
+		}
+		d.IDs, d.Feeders = facts.IDs, keys.Spans(query.Request(q).Spans).Disjoint()
 	}
-	facts, err := c.markedDeclarations(ctx)
-	store.Declared, d.IDs, d.Feeders = facts.Channels, facts.IDs, keys.Spans(query.Request(q).Spans).Disjoint()
+	d.Store, err = c.exchanges(ctx)
+	d.Declared = facts.Channels
 	return d, err
 }
 
-// recallExchanges returns what it can learn in time, so that their range holds up no delete of readings. It fails only if that rules the delete out.
-func (c *Client) recallExchanges(ctx context.Context, q *plan.Select) (erased exchange.Erased, refusal error) {
+// recallExchanges comes before the delete of the readings, and its error rules that out.
+// It gives up only if it can read no exchange in time, so that the first range holds up no delete of other ranges' readings.
+func (c *Client) recallExchanges(ctx context.Context, q *plan.Select) (erased exchange.Erased, err error) {
 	if len(q.Feeders) == 0 {
 		return erased, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.remote.TimeForFacts(ctx)/4)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if d, err := c.exchangesOfDelete(ctx, q); err == nil {
-		erased, _ = d.Recall()
+	giveUp, found := time.AfterFunc(c.remote.TimeForFacts(ctx)/4, cancel), false
+	defer giveUp.Stop()
+	d, err := c.exchangesOfDelete(ctx, q)
+	if err == nil {
+		erased, err = d.Recall(func() {
+			found = true
+			giveUp.Stop()
+		})
+	}
+	if err != nil && found {
+		return erased, NothingDeleted(fmt.Errorf("looking at the meters' exchanges: %w", err))
 	}
 	if err := erased.Objection(); err != nil {
 		return erased, unfinished{route.ErrInvalid, "nothing was deleted", err}
