@@ -165,4 +165,71 @@ What those do at this size is only inferred. 240 servers show neither failure, s
 2. Do the 14 loaders by district finish?
 3. If so, do the main job's queries for a meter's 90 days still fail? What share is on time through churn and in the burst, and is any answer wrong?
 
-Added when the loaders had given up three times: 4. What are the stuck servers doing, and does the load get through if it begins with a tenth of the writers? The third question needs a loaded store.
+I added a fourth when the loaders had given up three times, since the third needs a loaded store. What are the stuck servers doing, and does a load with a tenth of the writers get through?
+
+**Method.** The shape, loads, faults and seeds are [the first run's](#method), on other machines. One setting differs: the main job checks every answer, where it had checked a tenth of those about a feeder's live readings.
+Every machine reached every other beforehand, and no link was reported silent at any time. Machines' time is of all 485. The runs used 224 core-hours.
+
+### The cold start gave up 14%
+
+**3,794 of 28,000 batches were given up,** all of them due in the first 30 s. 27,240 were sent again, after 223,945 failed tries. None of 3,781 readings that were read back was missing.
+The third run gave up 40%. None of the changes since was aimed at this load, so we put the difference down to the machines and their links.
+
+| phase | took | the limit | half; 90%; the last | servers | why the last were last |
+|---|---|---|---|---|---|
+| Cutting and placing 2,100 ranges | 28 s | 10 s | A third of the seats were placed by 10 s, and 95% by 20; the last refusal for it began at 28 | 9, 25, 1, 4, **62** | Waiting, for moves by inference. |
+| Then, to second 55 | Three batches were saved from second 10 to 50 | 1.2 s of every core | | 17, 31, 1, 5, **47** | A batch needs every span, and five servers were under 5% idle. Ranges stored 3.4 million points a second, nearly all for batches that failed. |
+| Draining, while the stops went on to second 80 | To second 87 | Second 71, as batches come until 70 | Of those saved: 74; 82; 87 s. Typical wait **33 s**; slowest 1% 63 | 18, 29, 1, 3, **49** | Repeats. Ranges stored 7 million points a second. |
+
+Of the failed tries, 42% were refused as arriving too fast, 31% found their node busy, 13% came during the cutting, and 12% ended as unknown.
+
+### All 14 loaders gave up, three times
+
+The store was fresh, and the load began 5 s after all nodes had been counted. **Every loader gave up after 62 s, and none had logged a million points.** I started them twice more on the same store, with the same end.
+
+| load, in turn | took | the limit | half; 90%; the last | servers | why the last were last |
+|---|---|---|---|---|---|
+| 280 writers, three times | **205 s, for next to nothing** | 4 s for all 950 million points, at 1.8 µs each | None finished | 3, 11, 0, 1, **86** | Waiting for three servers, which had no idle time. The ranges grew only to 290. |
+| 28 writers, after a rest of 40 s | Cut off at 75 s, with a fifth loaded | | None gave up | 6, 18, 1, 1, **74** | Too few writers to fill it. The ranges grew to 1,380. |
+| 280 writers, from the beginning again | 89 s | 4 s | 77; 87; 89 s | 13, 30, 1, 3, **52** | The last two had the most points. The ranges grew to about 5,000. |
+
+All 42 last errors are about the directory. 25 name one gatherer, which was two thirds idle, and 15 name one of the three full servers.
+Those had a seat each at the founding, and 26 within about 20 s, many of them the directory's. They spent 12 to 15% of their time computing and 55% sending, and 30 to 33% was withheld.
+The hosts were sound: in the main job the same three lost under 3%. They answered no request for metrics for three minutes. In the end `status` called two of them silent, with 51 ranges under-replicated and one unavailable.
+
+In seven of the errors a range's other keepers were still copying its history. So we infer that **the servers that are too full to serve the directory are also too full to hand it over,** and that repeats keep them so. No profile was taken.
+They answered again within 30 s of the load's end. The gentler load met a store that already had 315 ranges, so it does not show that 28 writers are safe on a fresh one.
+
+**Taking out the presplitting may have been wrong at this size.** With it, the third run's loaders got as far as 56 million points, and eight were lost to requests that had no time limit. Without it, 11 finished in the first run and none in this.
+On 240 servers it did harm. That is one run with it on 485, beside silent links, so the question is open.
+
+### The main job
+
+It ran on the store that the last load had filled. The drivers kept to their schedule until the burst: 99% of each one's requests began within 7 ms.
+A query's limit is about a round trip, 1 to 2 ms, and a batch's 0.4 s.
+
+| phase | queries on time; in the first run | failed | queries: typical; slowest 1% | batches: typical; slowest 1%; sent again | servers |
+|---|---|---|---|---|---|
+| The first 20 s | 95.2%; 90.3 | 921 of 194,531 | 13 ms; 2.3 s | 2.7 s; 12; 2,424 of 8,060 | 15, 34, 1, 4, 48 |
+| Calm | **96.9%**; 93.1 | 857 of 290,988 | 10 ms; 1.5 s | 1.2 s; 6.2; 319 of 12,198 | 12, 30, 1, 2, 55 |
+| Ten servers are destroyed | 97.6%; 92.9 | 31 of 243,368 | 9 ms; 0.8 s | 0.8 s; 1.8; 3 of 10,164 | 12, 29, 1, 2, 56 |
+| One is paused | 97.8%; 94.3 | 621 of 406,792 | 9 ms; 0.9 s | 0.9 s; 5.9; 372 of 16,943 | 12, 29, 1, 2, 57 |
+| A zone is stopped | 96.2%; 90.0 | 273 of 243,217 | 11 ms; 0.9 s | 1.4 s; 12; 2,883 of 10,152 | 11, 28, 1, 2, 58 |
+| It is back | 98.0%; 94.3 | 2 of 173,275 | 10 ms; 0.5 s | 0.9 s; 1.9; none | 12, 29, 1, 2, 57 |
+| The burst's first 10 s, **void** | **1.9%**; 27.8 | **480,646 of 969,241** | 4.6 s; failed | 1.0 s; 2.6; none | 14, 34, 1, 3, 49 |
+| Its next 20 s, **void** | **0.9%**; 57.8 | **873,610 of 1,938,965** | 1.7 s; failed | 1.1 s; 2.1; none | 13, 31, 1, 2, 52 |
+
+**No answer was wrong, and no batch was given up.** The final read of 1.34 billion points found none wrong or missing. With several drivers, [the check of live readings is looser](../docs/internals/benchmarking.md#several-machines).
+
+**The queries for a meter's 90 days still fail:** 1,784 of 135,622 from the calm to the burst, or 1.3%, where 2.0% had. No other kind failed then.
+They are also why the last were last. A fifth of them were not on time, against 0.1 to 1.6% of each other kind, and through the faults 97.4% of all queries were on time.
+Only the first two errors of each driver were kept, all from the first 6 s. 21 of those 28 still name one keeper alone, and 18 the same one, which then had no idle time. Why the later ones failed is not known.
+So the mend did not end these failures, and one run each on different machines cannot show that it lessened them.
+
+**The burst shows the drivers, and not the store.** They were 69 to 79% computing, where they had been 42%, and under 8% idle. Their p99 lateness was 0.5 to 1.1 s, and nearly all errors that were kept are clients refusing queries as behind with their copies.
+I had reckoned that checking every answer would take two of each driver's eight cores, and accepted that since the first run's burst was void too. So the two bursts do not compare, and there is still no sound figure for one at this size.
+
+The recorder found no lost point and no wrong answer in 77,677 calls. **2,168 of its 65,338 owed calls failed, where 187 had.** None failed while nodes were down: 2,151 did in its first 50 s, and 17 in the burst.
+It is [the new load on one range](bugs/a-new-load-on-one-range-fails-calls-while-it-is-moved.md) again. 2,044 of the errors say "busy", and 1,435 name one server, which had no idle time for the first 30 s.
+
+**What stands in the way.** In every phase the servers were about half idle or more. The failures that were traced waited for a few full ones, on which the tunnel and the host took more of the core than the node did.

@@ -17,3 +17,5 @@ We infer that the moves added more than they relieved: the same load later fitte
 No change was tried. The simulator and the balancer's model charge nothing for a first connection, so neither could have judged one.
 
 155 of the errors say that one keeper was busy, and that the client's earlier calls to it would use up the time. They name no other.
+
+**[A second run](../the-largest-fleet.md#the-main-job) was worse:** 2,151 owed calls failed in 50 s. Two thirds of the errors name one full server.

@@ -18,4 +18,5 @@ Entries that a timed-out request has listed stay listed. Its repeat lists them a
 The simulator showed the mechanism and not the collapse, since it charges nothing for handshakes or for a gatherer's work.
 [On 240 servers](../the-largest-fleet.md#loads-by-district) it made the load slower, and loaders gave up only with it. So it was taken out, and is kept as [a patch](../../experiments/gathering/directory.patch).
 
-**Open.** The founder's polls of the settings are mended, and an error in listing says which gatherer was awaited. No loader of 14 gave up on 240 servers, but that code has not run on 485.
+**Open.** The founder's polls of the settings are mended, and an error in listing says which gatherer was awaited. No loader of 14 gave up on 240 servers.
+[On 485 all 14 did, three times in a row](../the-largest-fleet.md#all-14-loaders-gave-up-three-times), behind three full keepers of the directory. So the patch is worth another run at that size.

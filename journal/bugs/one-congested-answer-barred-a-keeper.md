@@ -22,3 +22,5 @@ The bar is what keeps a flood of old queries from collapsing, so each rule was t
 A share alone was my first guess. It fails since each of many clients hears too little of a disk to judge it by counting, while one answer's wait tells enough.
 
 **Test.** `TestAFullKeepersQueriesGoToPeersThatAreSeldomCongested`. Two older tests barred keepers by one prompt congested answer, and now use a slow one.
+
+**On 485 servers afterwards,** [1.3% of those queries still failed](../the-largest-fleet.md#the-main-job), and most errors that were kept still name one keeper. So this was at most a part of the cause, and the failures are open.
