@@ -2,6 +2,7 @@
 
 **The problem.** The manual still had 0.6.0's figures, though the write path had been replaced, and totals, increases and import had been mended. The README also left out a void run and most of the peer's wins.
 So commit ba2329d8 took turns with 4dd2912e, which is 0.6.0, three times. Each had its own driver and client. [Performance](../docs/reference/performance.md) has the method.
+The main job was [timed again](#after-the-last-fixes) after the last fixes. The sections before that one are of ba2329d8.
 
 The machines had 32 AMD EPYC cores and ran nothing else. In each run of about three minutes, their cores waited 0.4 to 7 s in all for the host. No run was void or left out, no call failed in job `calm` or the closed loops, and no checked answer was wrong.
 
@@ -112,8 +113,111 @@ The three ran at once, after each run of `calm`. The month had 10,000 meters, ha
 | A restore, s | 2.24, 2.34, 2.40 | 2.17, 2.37, 2.74 |
 | The nodes' CPU | 9.9, 10.1, 11.0 | 9.4, 10.7, 13.3 |
 
+## After the last fixes
+
+Commit 5b44fbd3 took three turns with 0.6.0 at `calm`, `outage`, `switch` and `pause`, on seeds 7301 to 7303. It then took three with the first complete version at `calm`, on seeds 7311 to 7313.
+Each had its own driver and client. Cells give the seeds in order, and a void run is in brackets. **Three of the 30 runs were void:** one of ours, and two of 0.6.0's. None was repeated, and no checked answer was wrong.
+The cores waited 2.0 to 4.4 s in all for the host in a turn of 200 s, and 0.2 to 4.6 s in one of a minute.
+
+### What the fixes cost in the end
+
+Ratios are taken seed by seed, of sound runs only, and are of all changes together. None of these runs was profiled.
+
+| measure | against 0.6.0 | note |
+|---|---|---|
+| `calm`: server cores | **1.51 to 1.59** | As at ba2329d8, so the later fixes cost nothing that three runs can show. |
+| Its writes' median; their p99 | 0.27 to 0.28; 0.77 to 1.15 | The p99 of 1.8 times did not come again. |
+| Its queries' medians; their p99s | 1.1 to 1.35; 0.7 to 1.1 | |
+| Its slowest query; its slowest write | **1.45 to 2.3; 1.4 to 2.5** | Not traced |
+| `outage`: server cores | **1.27 and 1.43** | |
+| Its live writes' median; their p99 | 0.74 and 0.44; **1.9 and 2.0** | Not traced |
+| `switch`, on the seed that both serve whole: server cores | **1.2** | One run |
+| The median of its increases; totals; live writes | **1.2; 1.8; 1.6** | One run |
+| `pause`: the slowest query | **1.5 to 2.3** | Not traced |
+
+### Calm
+
+Every query was on time, no call failed, and all 138 to 147 million points were read back.
+
+| | 5b44fbd3 | 0.6.0 |
+|---|---|---|
+| A meter's hour: median; p99, ms | 2.4, 2.4, 2.4; 8.6, 8.8, 8.9 | 1.9, 1.9, 1.8; 11.1, 8.7, 8.7 |
+| Its day | 2.3, 2.3, 2.2; 8.0, 7.7, 7.5 | 1.8, 1.9, 1.8; 8.6, 7.9, 8.6 |
+| Its 90 days | 4.6, 5.0, 4.6; 12.4, 12.9, 12.0 | 4.1, 4.6, 4.2; 11.7, 13.1, 12.3 |
+| A feeder's five minutes | 3.2, 3.3, 3.3; 19.0, 18.0, 20.5 | 2.9, 3.0, 2.8; 28.0, 22.2, 21.4 |
+| Its past hour | 2.8, 3.6, 3.0; 9.7, 10.6, 9.9 | 2.4, 3.3, 2.6; 11.4, 10.1, 9.8 |
+| A write | 12.9, 12.7, 12.0; 81, 73, 51 | 46.3, 46.6, 43.2; 70, 76, 66 |
+| The slowest query | **94, 150, 64** | 51, 64, 44 |
+| The slowest write | **210, 126, 105** | 83, 84, 73 |
+| Server cores | **7.0, 7.1, 6.8** | 4.4, 4.7, 4.3 |
+
+### The outage
+
+No call failed. Seed 7302 was void for both builds, whose drivers had the most to do there.
+
+| | 5b44fbd3 | 0.6.0 |
+|---|---|---|
+| A stricken meter's 15 minutes: p99, ms | 46, (131), 57 | 29, (157), 85 |
+| A stricken feeder's five minutes | 38, (132), 59 | 21, (120), 60 |
+| Its hour | 46, (143), 67 | 26, (126), 75 |
+| Any meter's hour | 39, (130), 48 | 22, (136), 72 |
+| Its day | 15, (25), 12 | 11, (35), 16 |
+| Its 90 days | 21, (33), 16 | 16, (51), 18 |
+| Any feeder's five minutes | 31, (112), 67 | 28, (126), 83 |
+| Its past hour | 44, (105), 62 | 25, (125), 79 |
+| A live write | **138,** (115), **146** | 74, (93), 74 |
+| Its median | 34, (22), 18 | 46, (44), 42 |
+| Queries on time, % | 99.83, (98.42), 99.57 | 99.96, (98.32), 99.39 |
+| Server cores | **8.0,** (7.8), **7.9** | 5.6, (7.1), 6.2 |
+| The driver's cores | 5.5, (8.6), 6.5 | 4.8, (8.5), 6.2 |
+| Its p99 lateness, ms; over 10 is void | 4.3, (12.7), 3.4 | 3.0, (12.1), 5.1 |
+
+### The switch
+
+| | 5b44fbd3 | 0.6.0 |
+|---|---|---|
+| Increases that failed, % | **75,** 0, **89** | (88), 0, 96 |
+| Totals that failed, % | **27,** 0, **10** | (60), 0, 43 |
+| Raw queries that failed | 0, 0, 0 | (865), 0, 210 |
+| Those of one meter or feeder on time, % | 98.53, 100, 99.50 | (91.96), 100, 94.76 |
+| An increase's median, ms | failed, 83, failed | (failed), 68, failed |
+| A total's | 2,302, 27, 1,826 | (failed), 15, 4,329 |
+| A meter's 90 days: p99 | 900, 21, 216 | (2,142), 20, 2,453 |
+| A live write: median; p99 | 33, 39, 53; 160, 84, 141 | (141), 25, 36; (1,055), 91, 460 |
+| Server cores, of 16 | 15.6, 10.2, 15.3 | (15.4), 8.5, 15.6 |
+| The driver's p99 lateness, ms | 3.1, 2.3, 2.5 | (18.6), 2.6, 9.9 |
+| Points written, millions | 286, 117, 309 | (285), 116, 328 |
+
+On full cores, raw queries no longer fail, and far fewer totals do. **Increases still miss their target of 5% on two seeds, and totals miss it there too.**
+That is worse than [the runs of the gate](bugs/increases-time-out-after-using-the-cores.md), where at most 42% of the increases failed, and no total.
+These seeds may strike more meters than those, but the runs did not print that count, and the two commits never ran on one seed. So a cost of the later fixes is not ruled out.
+
+### A paused node
+
+No query failed, and every point was read back. The slowest query took **181, 199 and 171 ms,** and 0.6.0's took 80, 113 and 116. So the target of 100 ms is missed in all three, where 0.6.0 missed it in two.
+Only the maximum of the pause and the 3 s before it was kept, so we cannot tell in which it fell. The summary may leave out the one second after.
+
+### Beside the first complete version
+
+All six runs were sound, no call failed, and all 138 to 142 million points were read back. Every query of 5b44fbd3 was on time. The driver of [c53c559](baseline.md) does not report that.
+
+| | 5b44fbd3 | c53c559 |
+|---|---|---|
+| A meter's hour: median; p99, ms | 2.6, 2.4, 2.6; 11.2, 9.3, 9.6 | 16.2, 4.7, 9.9; 112, 370, 88 |
+| Its day | 2.3, 2.3, 2.3; 8.4, 7.9, 8.2 | 14.3, 4.4, 9.2; 105, 391, 84 |
+| Its 90 days | 4.7, 4.5, 4.8; 13.5, 11.1, 11.4 | 16.2, 6.5, 11.4; 101, 316, 79 |
+| A feeder's five minutes | 3.6, 3.4, 3.5; 24.3, 20.0, 20.3 | 15.9, 8.6, 11.6; 96, 348, 66 |
+| Its past hour | 3.9, 3.4, 3.0; 12.3, 10.3, 10.7 | 20.0, 10.1, 11.8; 97, 291, 85 |
+| A write | 14.9, 13.8, 15.0; 79, 66, 115 | 63.7, 21.2, 37.9; 245, 664, 231 |
+| The slowest query | 100, 107, 35 | 208, 695, 208 |
+| The slowest write | 99, 109, 214 | 297, 841, 380 |
+| Server cores | 7.2, 7.2, 7.5 | 13.9, 11.1, 13.3 |
+
+The job takes **0.52 to 0.65 of the first version's server CPU.** A query's p99 is at most a third of that version's, and a write's at most half.
+We had expected most of its queries to fail, as they did in [two calm runs of three](figures-of-version-6.md#the-runs) before. Those hosts withheld far more time, so this is the fairer comparison.
+
 ## Not measured again
 
 - Five years of history. The manual keeps those figures, and says that they are 0.6.0's.
 - Overload over HTTP and a slow disk, which were [last measured](figures-before-version-6.md#overload) before version 6.
-- Jobs `outage` and `pause`, whose figures are [0.6.0's](figures-of-version-6.md#the-main-job). Job `switch` has [its own runs](cheaper-switches.md#in-a-burst).
+- The peer's jobs, SQL, Python and imports, after the last fixes. The manual has ba2329d8's.
