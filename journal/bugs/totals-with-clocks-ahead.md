@@ -52,4 +52,6 @@ The run declares no interval, so that rule would catch the product only when the
 | Mark every row of the last 36 hours while they differ | That marks sound meters for any slow caller. |
 | Send the caller's time, and mark what is cut from holds that have not run out by it | It is exact, but adds a field to version 7 after the last checks. |
 
+The last is built, as [a patch](../../experiments/fast-clocks/mark-cut-holds.patch). Its test fails without it, but it has met neither the whole suite, a fault run nor a tester, so it was not applied. With it a bucket with no other meter still has no row, and clocks that are eight days ahead still give no mark.
+
 **Open.** `TestKnownBugFastClocksCutAnOverdueHoldUnmarked`.
