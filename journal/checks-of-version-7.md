@@ -275,3 +275,31 @@ The five commits that came last (4efd4502, 0f72fd6a, aaeb7396, 917d940a and a629
 
 **CI** failed at bc1f1d9f, since a reworded comment had lost the mark by which a test knows a call's version. That run was stopped after 17 minutes, before the main process tests had ended.
 It failed at 5b44fbd3 in one test of 3,582, which took a variable named `net` for that package. The variable was renamed.
+
+## The last checks, commit 876cb565
+
+That commit passed CI, with 3,582 tests. Later ones change only documents, patches and one known bug's test. On a fresh clone, the README's demo and its five examples worked, and CI runs its test command.
+
+`final-check` ran with seed 12900, and no CI beside it. Its first stage ran as written. The simulator would have held up the rest, so those were started by name, on lanes of four to eight cores. The seven scripts that need `LARGE` were not run.
+The load average was up to 220 in the first stage, since twelve bug scripts ran at once, and 70 to 140 later.
+
+**No run lost a point. One had wrong totals, and seven failed owed calls.**
+
+| check | result |
+|---|---|
+| The twelve shards, and the runs with TLS, zones, couriers, two or all clocks wrong, harmed datagrams and heavy load | Clean: 29 runs, with 306,927 owed calls |
+| `modelcheck`, `storecheck`, `recordcheck`, `plans`, `ids`, `changes`, `handshakes`, `features-*`, `bills-undeclared` | Passed |
+| The three rolls from 0.6.0, its folders and backups, and both earlier manuals' examples | Passed |
+| `churn`, `slow-disk`, `zone-and-a-reboot` | Passed |
+| The last tester's record against every promise | Clean, with 7,412 owed calls |
+| The bugs' scripts, and their controls | 333 of 334 each. **`k50` failed one write of 84,** as unknown, and its control had too few cores to tell. |
+| `clocks-ahead` | **25 wrong rows of totals,** one unmarked. It showed [a regression](bugs/totals-with-clocks-ahead.md), which is open. |
+| `gateway` | **1,507 of 42,760 owed calls failed,** and one refusal took 4.1 s. It shared its cores with the bug scripts. |
+| `meterlab check --erase`, on four cores | **3,926 of 280,152 owed calls failed,** 143 outside any fault, and nearly all after its tenth minute. 0.6.0 failed 7,123 of 241,683. |
+| `bills-unique` | **21 of 4,531 owed calls failed.** Those that were printed ran out of time in a cut. |
+| `tls-gateway` | **2 of 19,768 owed calls failed.** |
+| `resize` | **One write failed,** while three disks took 0.7 s a sync, as in 0.6.0. |
+| The simulator | 13,000 seeds passed. Three blocks of 1,000 ran out of their 40 GB, with 28 seeds at a time. In blocks of 100 all those passed but **two of `--carry`**, 7732454308 and 7732454526, where a write timed out after two deaths. The 6,000 plain seeds were stopped for lack of time. |
+
+`gateway` ran twice more with that seed, on eight cores. This commit **failed 223** of 42,338 owed calls, beside the other lanes. Commit 1d8fd2f9 was clean, but on a machine that was growing quiet.
+So it is not known whether the last fixes made it worse. None of these failures of service was traced.

@@ -14,7 +14,7 @@ The rule was to mend the product where it could be mended, and only otherwise th
 | A burst only makes answers late. A cold start needs only a minute of retries. | The README and the known issues give the failures. |
 | The README's p99, and its table of the peer | Measured again, with the peer's wins. |
 | Repairs keep to `--repair-rate`. | They reach 0.4 to 0.6 of it. 0.6.0's changelog is corrected. |
-| Owed calls fail only on starved nodes; slow syncs fail 1 write in 434; no loss is known. | The known issues have the 52 calls outside any fault, 1 in 111, and the losses. |
+| Owed calls fail only on starved nodes; slow syncs fail 1 write in 434; no loss is known. | The known issues have the calls outside any fault, the worst rate with slow syncs, and the losses. |
 | No duplicates, yet a reading can come twice. | The promise defines a point. |
 | A deleted point is never seen again. | The promise is for queries that begin later, and names the long answer. |
 | SIGTERM fails no call. | The hand-over was mended. What is left on starved cores is a known issue. |
